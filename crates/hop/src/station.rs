@@ -34,6 +34,8 @@ pub struct Station {
     pub rival_heard_at: Option<Instant>,
     /// When its last datagram will have left.
     pub sending_until: Instant,
+    /// Its radio may have been off until then, so a call that it has missed says nothing of the link.
+    pub listens_since: Instant,
     lag_changed_at: Instant,
     /// For waits, and nothing secret.
     pub dice: ChaCha8Rng,
@@ -52,6 +54,7 @@ impl Station {
             now,
             strain: 0,
             sending_until: now,
+            listens_since: now,
             lag_changed_at: now,
             rival_heard_at: None,
             dice: ChaCha8Rng::from_rng(&mut own.dice),

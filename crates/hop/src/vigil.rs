@@ -25,6 +25,8 @@ pub struct Vigil {
     pub proven_at: Instant,
     /// A silence of this length always calls for a probe.
     pub usual_silence: Duration,
+    /// By lane, nothing is begun with a peer that sleeps before then.
+    pub listens_at: [Instant; 2],
     /// A probe is due then, unless the peer is heard first.
     check_at: Instant,
     /// The tries that have failed in a row, and those of them since the peer was heard.
@@ -39,6 +41,7 @@ impl Vigil {
             heard_at: now,
             proven_at: now,
             usual_silence: Duration::MAX,
+            listens_at: [Instant::ZERO; 2],
             check_at: NEVER,
             failures: 0,
             silent_tries: 0,
@@ -67,6 +70,11 @@ impl Vigil {
     /// Whether it has been heard since the last try.
     pub fn is_heard(&self) -> bool {
         self.silent_tries == 0
+    }
+
+    /// Since when it has owed an answer, and has not been heard.
+    pub fn asked_at(&self) -> Option<Instant> {
+        (!self.is_heard()).then_some(self.silent_since)
     }
 
     pub fn check(&mut self, silence: Duration) {

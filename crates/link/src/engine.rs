@@ -77,18 +77,20 @@ pub trait ModemEngine: Any + Send {
     fn sent_cast(&mut self, bytes: usize);
     fn expect_casts(&mut self, turns: CastingTurns);
 
-    /// Whether it keeps to sleepers' hours. This and the rest serve the [rota](crate::rota).
-    fn can_sleep(&self) -> bool;
-    /// Who sent the last datagram.
+    /// Who sent the last datagram. This and the rest serve the [rota](crate::rota).
     fn take_speaker(&mut self) -> Option<NodeId>;
     /// How long the modems take to hand over a datagram.
     fn delay(&self) -> Duration;
     fn set_hours(&mut self, peer: NodeId, hours: Option<Hours>);
     fn set_own_hours(&mut self, hours: Option<Hours>, now: Instant);
     fn hear_reveille(&mut self, hearing: &Hearing);
+    /// Call it before each poll. Returns how many share the air for reveilles, if it knows better than the rota.
+    fn plan_reveille(&mut self, is_due: bool) -> Option<u32>;
     /// When a reveille may go, where the rota hears so many `fellows`.
     fn reveille_gate(&self, fellows: u32) -> Instant;
     fn sent_reveille(&mut self, bytes: usize, fellows: u32);
     /// What falls due `by` then, in the lanes that its duty cycle `can_pay` for. A node with errands stays awake.
     fn errands(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand>;
+    /// Whether it must stay awake whatever its neighbours' hours, since one of them counts on that.
+    fn is_engaged(&self, by: Instant, can_pay: [bool; 2]) -> bool;
 }

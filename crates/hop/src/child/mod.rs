@@ -7,12 +7,14 @@
 //! | `join`, `speak` | what it says before it has a meeting, and in one |
 //! | `need`, `forecast` | the turn that it asks for, and what it expects to have by then |
 //! | `borrow` | holding a relay's rounds inside its turns |
+//! | `sleep` | when it needs its radio |
 
 mod borrow;
 mod forecast;
 mod hear;
 mod join;
 mod need;
+mod sleep;
 mod speak;
 mod unasked;
 

@@ -82,7 +82,9 @@ impl Child {
                 .map(|bytes| timing.airtime(2 * KNOCK_BYTES + bytes));
             host.affords_at(rank.lane(), (timing.airtime(KNOCK_BYTES) + frame.unwrap_or_default()).min(timing.frame()))
         };
-        let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(now), rank));
+        let listens_at = |rank: Rank| self.vigil.listens_at[rank.lane() as usize].max(now);
+        let reasons =
+            self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(listens_at(rank)), rank));
         let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
         if now < at {
             self.asking.ticket = None;
@@ -132,10 +134,22 @@ impl Child {
         (left_at + self.terms.pace() + behind).max(station.floor.free_at().min(left_at + 16 * call)) + call
     }
 
+    pub(super) fn answer_due_by(&self, station: &Station) -> Option<Instant> {
+        self.asking.asked.map(|(left_at, _)| self.answer_overdue_at(left_at, station))
+    }
+
+    fn patience(&self, station: &Station) -> Duration {
+        2 * (self.terms.wait() + self.terms.pace() + station.timing.longest_call())
+    }
+
+    /// When a call is overdue that the parent has owed `from` that time.
+    pub(super) fn overdue_at(&self, from: Instant, station: &Station) -> Instant {
+        from.max(self.sent_at) + self.patience(station) + self.terms.guard() * 16
+    }
+
     /// From when it has each reason, if no turn comes first.
-    fn reasons_to_ask(&self, station: &Station) -> [(Instant, Rank); 3] {
-        let patience = 2 * (self.terms.wait() + self.terms.pace() + station.timing.longest_call());
-        let overdue_at = |from: Instant| from.max(self.sent_at) + patience + self.terms.guard() * 16;
+    pub(super) fn reasons_to_ask(&self, station: &Station) -> [(Instant, Rank); 3] {
+        let (patience, overdue_at) = (self.patience(station), |from| self.overdue_at(from, station));
         let Some(meeting) = self.meeting.as_ref().filter(|_| self.joining.is_none()) else {
             return [(self.promised.map_or(Instant::ZERO, |(from, _)| overdue_at(from)), Rank::Normal); 3];
         };

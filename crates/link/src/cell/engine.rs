@@ -37,6 +37,7 @@ impl ModemEngine for Cell {
     }
 
     fn advance(&mut self, now: Instant) {
+        self.note_own_sleep(now);
         self.station.now = self.station.now.max(now);
     }
 
@@ -58,7 +59,10 @@ impl ModemEngine for Cell {
 
     fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut dyn Outbound, out: &mut Vec<u8>) -> bool {
         self.advance(now);
-        self.transmit(duty, source).map(|datagram| datagram.clone_into(out)).is_some()
+        let Some(datagram) = self.transmit(duty, source) else { return false };
+        datagram.clone_into(out);
+        self.draw_lot();
+        true
     }
 
     fn poll_deadline(&self, _: &Duty) -> Option<Instant> {
@@ -250,10 +254,6 @@ impl ModemEngine for Cell {
         self.vigil_mut(turns.peer).into_iter().for_each(|vigil| vigil.hear(now));
     }
 
-    fn can_sleep(&self) -> bool {
-        false
-    }
-
     fn take_speaker(&mut self) -> Option<NodeId> {
         self.speaker.take()
     }
@@ -262,22 +262,37 @@ impl ModemEngine for Cell {
         LAG / 2
     }
 
-    fn set_hours(&mut self, _: NodeId, _: Option<Hours>) {}
+    fn set_hours(&mut self, peer: NodeId, hours: Option<Hours>) {
+        self.set_hours_of(peer, hours);
+    }
 
-    fn set_own_hours(&mut self, _: Option<Hours>, _: Instant) {}
+    fn set_own_hours(&mut self, hours: Option<Hours>, now: Instant) {
+        self.advance(now);
+        self.set_hours_of_own(hours);
+    }
 
-    fn hear_reveille(&mut self, _: &Hearing) {}
+    fn hear_reveille(&mut self, hearing: &Hearing) {
+        self.follow_reveille(hearing);
+    }
 
-    /// No neighbour on this radio sleeps.
+    fn plan_reveille(&mut self, is_due: bool) -> Option<u32> {
+        self.contend_for_reveille(is_due);
+        Some(self.rival_sleepers())
+    }
+
     fn reveille_gate(&self, _: u32) -> Instant {
-        NEVER
+        self.open_for_reveille()
     }
 
     fn sent_reveille(&mut self, bytes: usize, _: u32) {
-        self.sent_cast(bytes);
+        self.handle_reveille_sent(bytes);
     }
 
-    fn errands(&self, _: Instant, _: [bool; 2]) -> Vec<Errand> {
-        Vec::new()
+    fn errands(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand> {
+        self.errands_by(by, can_pay)
+    }
+
+    fn is_engaged(&self, by: Instant, can_pay: [bool; 2]) -> bool {
+        can_pay[Lane::Urgent as usize] && self.has_begun(by)
     }
 }

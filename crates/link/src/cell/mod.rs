@@ -8,12 +8,14 @@
 //! | `parent` | seats, claims, and the calls that serve them |
 //! | `neighbours` | who is heard, whom to join, prices and liveness |
 //! | `receive`, `transmit` | one datagram in, and the choice of the next out |
+//! | `sleep` | keeping to sleepers' hours |
 //! | `engine` | the calls that [`Link`](crate::Link) makes |
 
 mod engine;
 mod neighbours;
 mod parent;
 mod receive;
+mod sleep;
 mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +35,7 @@ use self::neighbours::Neighbours;
 use self::neighbours::beacons::{Beacons, SETTLED_PAUSE};
 use self::neighbours::price::clean_cost;
 use self::parent::Parent;
+use self::sleep::Sleepers;
 use crate::channel::Channel;
 use crate::handshake::Identity;
 use crate::{Dialect, Event, RadioSpec};
@@ -48,6 +51,7 @@ pub struct Cell {
     neighbours: Neighbours,
     beacons: Beacons,
     parent: Parent,
+    sleepers: Sleepers,
     /// This node as the child of each of its parents, met or being joined.
     children: BTreeMap<NodeId, Child>,
     meetings: BTreeMap<NodeId, Met>,
@@ -103,6 +107,7 @@ impl Cell {
             beacons: Beacons::new(&mut station),
             station,
             parent: Parent::default(),
+            sleepers: Sleepers::default(),
             children: BTreeMap::new(),
             meetings: BTreeMap::new(),
             farewells: VecDeque::new(),

@@ -151,9 +151,13 @@ impl Cell {
         let is_looking = is_newcomer && (call.depth == CUT_OFF && self.depth == CUT_OFF || call.role.is_carrier());
         let is_met = self.meetings.contains_key(&node) || self.neighbours.is_better_elsewhere(node);
         if !is_met && (self.depth.saturating_add(1) < call.depth || is_looking && !self.is_joining()) {
-            let crowd = if self.station.role == Role::Sensor { self.crowd() } else { 0 };
-            self.beacons.answer(crowd, &mut self.station);
+            self.answer_with_beacon();
         }
+    }
+
+    pub(super) fn answer_with_beacon(&mut self) {
+        let crowd = if self.station.role == Role::Sensor { self.crowd() } else { 0 };
+        self.beacons.answer(crowd, &mut self.station);
     }
 
     fn follow_price(&mut self, peer: NodeId) {

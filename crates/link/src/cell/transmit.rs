@@ -55,10 +55,11 @@ impl Cell {
     pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
         self.follow_distance(source.distance(), duty);
         self.review_joins(source);
+        self.keep_hours();
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at);
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
-        let lender = self.lender();
+        let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender());
         if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
             return Some(call);
         }
@@ -164,7 +165,7 @@ impl Cell {
     fn call(&mut self, is_beacon_due: bool, lent: Option<Lent>, duty: &Duty, source: &mut dyn Outbound) -> Step {
         let pause = is_beacon_due.then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
         let beacon = pause.map(|pause| Beacon {
-            interval: Level::tenths(pause),
+            interval: Level::tenths(pause + self.own_period()),
             banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),
         });
         let heading = Heading { depth: self.depth, beacon, lent };

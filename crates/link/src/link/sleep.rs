@@ -11,12 +11,8 @@ use crate::{Event, Lane, Outbound, Transmit};
 
 impl Link {
     /// Lets this node sleep, with a waking in each `period`. That is kept within [`WAKE_EVERY`](crate::WAKE_EVERY).
-    ///
-    /// A node that holds rounds on some modem stays awake.
     pub fn allow_sleep(&mut self, period: Duration, now: Instant) {
-        if self.modems.iter().all(|modem| modem.can_sleep()) {
-            self.rota.allow_sleep(period, now);
-        }
+        self.rota.allow_sleep(period, now);
     }
 
     /// The shortest waking that its radios allow. With a period that is no longer, it never sleeps.
@@ -26,7 +22,9 @@ impl Link {
 
     /// Until when the link needs neither its radios nor [`Self::handle_timeout`]. Drain [`Self::poll_transmit`] first.
     pub fn poll_sleep(&self, now: Instant) -> Option<Instant> {
-        self.rota.is_off_duty(now).then(|| self.rota.sleep_until(&self.errands(now), now))?
+        let by = now + self.rota.window() / 2;
+        let is_engaged = || self.modems.iter().any(|modem| modem.is_engaged(by, self.can_pay(modem.radio(), by)));
+        (self.rota.is_off_duty(now) && !is_engaged()).then(|| self.rota.sleep_until(&self.errands(now), now))?
     }
 
     /// The longest period of this node and those that it has met. While it is `None`, the calls below do nothing.
@@ -67,11 +65,15 @@ impl Link {
     /// What is to be done now, or so soon that it is not worth a period's wait.
     fn errands(&self, now: Instant) -> Vec<Errand> {
         let by = now + self.rota.window() / 2;
-        let can_pay = |radio: usize| self.allowed(radio).map(|at| at <= by);
         let mut errands: Vec<_> = self.ip.errands(by).collect();
         errands.sort_unstable();
-        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, can_pay(modem.radio()))));
+        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, self.can_pay(modem.radio(), by))));
         errands
+    }
+
+    /// By lane.
+    fn can_pay(&self, radio: usize, by: Instant) -> [bool; 2] {
+        self.allowed(radio).map(|at| at <= by)
     }
 
     /// Follows any datagram that a radio has been given.
@@ -114,7 +116,12 @@ impl Link {
             self.rota.review(&self.errands(now), source, now);
         }
         self.ip.set_own_hours(self.rota.beacon_hours(), now);
-        self.modems.iter_mut().for_each(|modem| modem.set_own_hours(self.rota.beacon_hours(), now));
+        for place in 0..self.modems.len() {
+            let radio = self.modems[place].radio();
+            let is_due = self.reveille_due(radio).is_some_and(|at| at <= now);
+            self.modems[place].set_own_hours(self.rota.beacon_hours(), now);
+            self.rota.set_rivals(radio, self.modems[place].plan_reveille(is_due));
+        }
         let radio = (0..self.places.len()).find(|&radio| self.reveille_at(radio).is_some_and(|at| at <= now))?;
         *out = self.rota.write(radio, now);
         match self.places[radio] {
@@ -129,9 +136,12 @@ impl Link {
         self.rota.is_kept().then(|| reveilles.chain(self.rota.review_at()).min())?
     }
 
+    fn reveille_due(&self, radio: usize) -> Option<Instant> {
+        Some(self.rota.reveille_due(radio)?.max(self.allowed(radio)[Lane::Urgent as usize]))
+    }
+
     fn reveille_at(&self, radio: usize) -> Option<Instant> {
-        let due = self.rota.reveille_due(radio)?.max(self.allowed(radio)[Lane::Urgent as usize]);
-        Some(due.max(match self.places[radio] {
+        Some(self.reveille_due(radio)?.max(match self.places[radio] {
             Place::Ip(place) => self.ip.reveille_gate(place),
             Place::Modem(place) => self.modems[place].reveille_gate(self.rota.crowd(radio)),
         }))

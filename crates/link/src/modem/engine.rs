@@ -106,8 +106,12 @@ impl ModemEngine for Modem {
         Duration::ZERO
     }
 
-    fn can_sleep(&self) -> bool {
-        true
+    fn plan_reveille(&mut self, _: bool) -> Option<u32> {
+        None
+    }
+
+    fn is_engaged(&self, _: Instant, _: [bool; 2]) -> bool {
+        false
     }
 
     fn take_speaker(&mut self) -> Option<NodeId> {

@@ -1,10 +1,13 @@
 //! When one radio sends a reveille, and how many it can afford.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
+use rand::Rng;
 
 use crate::channel::Channel;
+use crate::ip::FEW;
 use crate::{RadioSpec, sustained_share};
 
 const USUAL_BYTES: usize = 28;
@@ -15,6 +18,7 @@ const CROWD_STRETCH: f64 = 4.0;
 const CROWD_STRETCH_ON_MODEMS: f64 = 16.0;
 /// Those that nobody waits for all fall in one window, so a crowd's take far less.
 const ROUTINE_STRETCH: u32 = 60;
+const STAGGER: Range<f32> = 1.0..5.0;
 /// So many that somebody waits for may go before they are paid for.
 const MOST_OWED: u32 = 8;
 /// But only as many as a duty cycle earns in this time. The neighbour may be saving up for its answer.
@@ -31,6 +35,10 @@ pub struct Bugle {
     is_metered: bool,
     /// How many fellows were last heard on this radio.
     pub crowd: u32,
+    /// How many share the air with it, where the radio knows. Those that a hub hears may be hidden from each other.
+    pub rivals: Option<u32>,
+    /// Rivals would otherwise all choose the same window, so it pauses for this many times as long.
+    stagger: f32,
     sent_at: Option<Instant>,
     paid_at: Instant,
 }
@@ -45,6 +53,8 @@ impl Bugle {
             share: sustained_share(spec.duty_cycle),
             is_metered: spec.is_metered,
             crowd: 0,
+            rivals: None,
+            stagger: 1.0,
             sent_at: None,
             paid_at: Instant::ZERO,
         }
@@ -76,13 +86,15 @@ impl Bugle {
 
     /// Plans one that nobody waits for, unless another has gone within `pause` or the air is dear.
     pub fn sound_if_idle(&mut self, at: Instant, pause: Duration) {
-        let pause = pause.max(self.airtime * ROUTINE_STRETCH * (self.crowd + 1));
+        let pause = pause.max((self.airtime * ROUTINE_STRETCH * self.sharing()).mul_f32(self.stagger));
         if !self.is_metered && self.paid_at <= at && self.sent_at.is_none_or(|sent_at| at - sent_at >= pause) {
             at.bring_forward(&mut self.routine);
         }
     }
 
-    pub fn sent(&mut self, now: Instant) {
+    pub fn sent(&mut self, now: Instant, dice: &mut impl Rng) {
+        let is_crowded = self.rivals.is_some_and(|rivals| rivals > FEW);
+        self.stagger = if is_crowded { dice.random_range(STAGGER) } else { 1.0 };
         (self.pressing, self.routine) = (None, None);
         (self.sent_at, self.paid_at) = (Some(now), self.paid_at.max(now) + self.price());
     }
@@ -93,6 +105,10 @@ impl Bugle {
 
     fn price(&self) -> Duration {
         let stretch = if self.is_modem { CROWD_STRETCH_ON_MODEMS } else { CROWD_STRETCH };
-        self.airtime.mul_f64((DUTY_STRETCH / self.share).max(stretch * f64::from(self.crowd + 1)))
+        self.airtime.mul_f64((DUTY_STRETCH / self.share).max(stretch * f64::from(self.sharing())))
+    }
+
+    fn sharing(&self) -> u32 {
+        self.rivals.unwrap_or(self.crowd) + 1
     }
 }

@@ -45,7 +45,7 @@ impl Rota {
             return None;
         }
         let fellow = self.fellows.entry(from).or_default();
-        let was_gone = fellow.has_been_silent_for(GONE_AFTER, now);
+        let was_gone = !is_met && fellow.has_been_silent_for(GONE_AFTER, now);
         if was_gone {
             fellow.starts = Default::default();
         } else if fellow.starts.has_seen(reveille.incarnation, reveille.counter) {
@@ -185,7 +185,7 @@ impl Rota {
         requests.sort_by_key(|(introductions, _)| *introductions);
         let requests: Vec<_> = requests.into_iter().take(MOST_NAMES).map(|(_, request)| request).collect();
         let mut answers = Vec::new();
-        self.bugles[radio].sent(now);
+        self.bugles[radio].sent(now, &mut self.dice);
         for (&peer, fellow) in &mut self.fellows {
             if requests.iter().any(|request| request.to == peer) {
                 fellow.introductions = fellow.introductions.saturating_add((!fellow.knows_me).into());

@@ -177,6 +177,10 @@ impl Rota {
         self.bugles[radio].due()
     }
 
+    pub fn set_rivals(&mut self, radio: usize, rivals: Option<u32>) {
+        self.bugles[radio].rivals = rivals;
+    }
+
     pub fn meet(&mut self, peer: NodeId, round_trip: Duration, now: Instant) {
         self.met.insert(peer, round_trip);
         if let Some(sleeper) = &mut self.sleeper {
@@ -324,8 +328,7 @@ impl Rota {
     /// The sleepers that are met, and whose windows do not yet fall with this node's.
     fn laggards(&self, now: Instant) -> impl Iterator<Item = NodeId> {
         let lags = move |hours: Hours| {
-            self.lead_us - hours.lead_us > (hours.window / 2).as_micros() as i64
-                && now - hours.heard_at < FORGOTTEN_AFTER
+            self.lead_us - hours.lead_us > (hours.window / 2).as_micros() as i64 && !hours.is_forgotten(now)
         };
         self.met.keys().copied().filter(move |&peer| self.hours_of(peer).is_some_and(lags))
     }

@@ -140,6 +140,7 @@ impl Neighbours {
             match call.counter.wrapping_sub(counter) as i8 {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
+                _ if at < station.listens_since => {}
                 // Collisions would pass for a faint link, and move routes on a channel that is full already. But they seldom
                 // take several calls in a row.
                 ..=3 if station.is_amid_rivals() => neighbour.reception.count(0, bytes),

@@ -134,17 +134,34 @@ impl Member {
 
     /// By lane, from when it has had a claim.
     pub fn due(&self) -> [Instant; 2] {
+        self.due_if(self.vigil.listens_at)
+    }
+
+    /// The same, if it listens from these times.
+    pub fn due_if(&self, listens_at: [Instant; 2]) -> [Instant; 2] {
         let mut due = [NEVER; 2];
         if let Some(meeting) = self.sound_meeting() {
             due = Lane::ALL.map(|lane| meeting.due(lane).max(self.rests_until));
             due[Lane::Normal as usize] = due[Lane::Normal as usize].min(self.probe_at());
+            due = std::array::from_fn(|lane| due[lane].max(listens_at[lane]));
         }
         let owed = self.owed.map(|owed| (owed.since, owed.rank));
-        for (at, rank) in owed.into_iter().chain(self.asked.map(|asked| (asked.due.max(self.rests_until), asked.rank)))
-        {
+        // A sleeper listens for the turn that it has asked for.
+        let from = self.rests_until.max(if self.is_listening() { Instant::ZERO } else { listens_at[0] });
+        for (at, rank) in owed.into_iter().chain(self.asked.map(|asked| (asked.due.max(from), asked.rank))) {
             due[rank.lane() as usize] = due[rank.lane() as usize].min(at);
         }
         due
+    }
+
+    fn is_listening(&self) -> bool {
+        self.vigil.failures <= EAGER_TRIES
+    }
+
+    /// Whether it waits for an answer, or for a turn that is due `by` then.
+    pub fn is_waiting(&self, by: Instant) -> bool {
+        self.owed.is_some()
+            || self.is_listening() && self.asked.is_some_and(|asked| asked.due <= by.min(self.vigil.heard_at))
     }
 
     /// Pulls what waits for it in these lanes. `entry_bytes` is what the head of an entry takes.

@@ -101,6 +101,17 @@ impl Parent {
         failing.map(|member| (member.node, &member.vigil))
     }
 
+    /// Whether a round is going on, or somebody waits for the next.
+    pub fn is_engaged(&self, by: Instant) -> bool {
+        self.round.is_some() || self.members.iter().any(|member| member.is_waiting(by))
+    }
+
+    /// For each of the seated, by lane, from when there has been something to tell it, whether or not it listens.
+    pub fn wants_at(&self) -> impl Iterator<Item = (NodeId, [Instant; 2], &Vigil)> {
+        let seated = self.members.iter().filter(|member| member.is_seated());
+        seated.map(|member| (member.node, member.due_if([Instant::ZERO; 2]), &member.vigil))
+    }
+
     pub fn wake(&mut self, node: NodeId, lane: Lane, by: Instant) {
         if let Some(meeting) = self.member_mut(node).and_then(|member| member.meeting.as_mut()) {
             meeting.wake(lane, by);

@@ -1,0 +1,33 @@
+//! When a child needs its radio. One that sleeps, as a leaf does, may switch it off at any other time.
+
+use embermesh_bundle::Instant;
+
+use super::Child;
+use crate::lane::Lane;
+use crate::station::Station;
+
+impl Child {
+    /// Until when it listens for an answer or a turn that its parent owes it now.
+    pub fn listens_until(&self, station: &Station) -> Instant {
+        if let Some(turn) = self.turn {
+            return turn.round_ends.max(turn.at + station.timing.slot());
+        }
+        let meeting = self.meeting.as_ref().filter(|_| self.joining.is_none());
+        let has_records = meeting.is_none_or(|it| Lane::ALL.into_iter().any(|lane| it.due(lane) <= station.now));
+        // A parent that sleeps gives a turn that was booked only once it has woken.
+        let is_near = |from: &Instant| *from <= self.sent_at || self.vigil.listens_at[0] <= station.now;
+        let promised = self.promised.map(|(from, _)| from).filter(|from| has_records && is_near(from));
+        let sent = meeting.is_some_and(|it| it.has_flights()).then_some(self.sent_at);
+        let owed = promised.into_iter().chain(sent).filter(|_| !self.asking.has_failed());
+        owed.map(|from| self.overdue_at(from, station)).chain(self.answer_due_by(station)).max().unwrap_or_default()
+    }
+
+    /// By lane, from when it has had something to say, whether or not its parent listens.
+    pub fn wants_at(&self, station: &Station) -> [Instant; 2] {
+        let mut due = Lane::ALL.map(|lane| self.meeting.as_ref().map_or(Instant::ZERO, |meeting| meeting.due(lane)));
+        for (at, rank) in self.reasons_to_ask(station) {
+            due[rank.lane() as usize] = due[rank.lane() as usize].min(at);
+        }
+        due
+    }
+}

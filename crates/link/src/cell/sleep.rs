@@ -1,0 +1,156 @@
+//! What rounds do for the [rota](crate::rota).
+//!
+//! Nothing is begun with a sleeper outside its hours. What has begun is seen through: a node that has spoken listens for
+//! the answer and for the turn that it has asked for, and its parent stays awake until it has given both.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_hop::floor::Ticket;
+use embermesh_hop::timing::NEVER;
+use embermesh_hop::vigil::Vigil;
+use rand::Rng;
+
+use super::Cell;
+use crate::Lane;
+use crate::ip::FEW;
+use crate::rota::{Errand, Hearing, Hours, reach};
+
+/// All who have waited for a window are spread over so many frames of it.
+const RUSH_FRAMES: f32 = 3.0;
+/// Relays gather what comes for this part of their stay beyond the window. Fewer frames then contend, and a task has the
+/// start of the waking to itself.
+const GATHERING: f32 = 0.3;
+/// The urgent lane waits for this part of a window, or a task would outrun the summons that keeps its way open.
+const HEAD_START: f32 = 0.3;
+/// A reveille that has waited for a round draws among so many slots.
+const LEAST_WINDOW: u32 = 3;
+
+#[derive(Default)]
+pub struct Sleepers {
+    own: Option<Hours>,
+    others: BTreeMap<NodeId, Hours>,
+    /// From 0 to 1, and drawn anew with each datagram that is sent.
+    lot: f32,
+    reveille: Option<Ticket>,
+}
+
+impl Cell {
+    pub(super) fn set_hours_of(&mut self, peer: NodeId, hours: Option<Hours>) {
+        match hours {
+            Some(hours) => _ = self.sleepers.others.insert(peer, hours),
+            None if self.sleepers.others.remove(&peer).is_some() => {
+                self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.listens_at = [Instant::ZERO; 2]);
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn set_hours_of_own(&mut self, hours: Option<Hours>) {
+        self.sleepers.own = hours;
+    }
+
+    /// Call it before time moves on to `now`.
+    pub(super) fn note_own_sleep(&mut self, now: Instant) {
+        if self.sleepers.own.is_some_and(|hours| hours.sleeps_at(self.station.now) < now) {
+            self.station.listens_since = now;
+        }
+    }
+
+    pub(super) fn draw_lot(&mut self) {
+        if self.sleepers.own.is_some() || !self.sleepers.others.is_empty() {
+            self.sleepers.lot = self.station.dice.random();
+        }
+    }
+
+    /// Tells both sides when each peer next listens.
+    pub(super) fn keep_hours(&mut self) {
+        let mut others = std::mem::take(&mut self.sleepers.others);
+        others.retain(|peer, hours| {
+            let listens_at = self.vigil(*peer).map(|vigil| self.listens_at(hours, vigil));
+            self.vigil_mut(*peer).into_iter().zip(listens_at).for_each(|(vigil, at)| vigil.listens_at = at);
+            listens_at.is_some() || !hours.is_forgotten(self.station.now)
+        });
+        self.sleepers.others = others;
+    }
+
+    /// By lane. While the peer is awake, that is early in its waking.
+    fn listens_at(&self, hours: &Hours, vigil: &Vigil) -> [Instant; 2] {
+        let (now, window) = (self.station.now, hours.window);
+        let at = reach(Some(hours), now, now, vigil.asked_at());
+        let stay = self.sleepers.own.iter().fold(hours.least_stay(at), |stay, own| stay.min(own.least_stay(at)));
+        let rush = self.station.timing.frame().mul_f32(RUSH_FRAMES * self.sleepers.lot).min(window / 2);
+        let delays = [window.mul_f32(HEAD_START) + rush / 2, stay.saturating_sub(window).mul_f32(GATHERING) + rush];
+        delays.map(|delay| Instant::ZERO + (at + delay - Instant::ZERO).saturating_sub(hours.phase(at)))
+    }
+
+    /// A beacon that is due `at` that time waits until this node's neighbours are awake.
+    pub(super) fn hold_beacon(&self, at: Instant) -> Instant {
+        let own = self.sleepers.own.filter(|_| at < NEVER);
+        own.map_or(at, |hours| hours.beacon_at(at, self.station.now, self.sleepers.lot))
+    }
+
+    /// How late that can make one.
+    pub(super) fn own_period(&self) -> Duration {
+        self.sleepers.own.map_or(Duration::ZERO, |hours| hours.period)
+    }
+
+    /// For how long since the first of its unanswered tries a peer may merely have been asleep.
+    pub(super) fn excused_silence(&self, peer: NodeId) -> Option<Duration> {
+        let (hours, asked_at) = (self.sleepers.others.get(&peer)?, self.vigil(peer)?.asked_at()?);
+        Some(hours.next_window(asked_at) + hours.window / 2 - asked_at)
+    }
+
+    pub(super) fn follow_reveille(&mut self, hearing: &Hearing) {
+        let (now, node) = (self.station.now, hearing.from);
+        if let Some(neighbour) = self.neighbours.all.get_mut(&node)
+            && neighbour.party.incarnation == hearing.incarnation
+        {
+            neighbour.heard_at = now;
+            self.vigil_mut(node).into_iter().for_each(|vigil| vigil.hear(now));
+        }
+        if hearing.calls_for_beacon && !self.is_joining() {
+            self.answer_with_beacon();
+        }
+    }
+
+    /// How many may want to send a reveille when this node does. A hub has no equals among those that it hears.
+    pub(super) fn rival_sleepers(&self) -> u32 {
+        if self.station.role == Role::Sensor { self.crowd() } else { self.crowd().min(1) }
+    }
+
+    /// A reveille goes in open time, like a knock.
+    pub(super) fn contend_for_reveille(&mut self, is_due: bool) {
+        let window = Some(self.rival_sleepers()).filter(|crowd| *crowd > FEW).unwrap_or(0);
+        let mut ticket = self.sleepers.reveille.take().filter(|_| is_due);
+        let has_waited = self.station.now < self.station.floor.free_at();
+        is_due.then(|| self.station.contend(&mut ticket, window.max(LEAST_WINDOW * u32::from(has_waited))));
+        self.sleepers.reveille = ticket;
+    }
+
+    pub(super) fn open_for_reveille(&self) -> Instant {
+        self.sleepers.reveille.map_or(Instant::ZERO, |ticket| self.station.floor.time_of(ticket, self.station.now))
+    }
+
+    pub(super) fn handle_reveille_sent(&mut self, bytes: usize) {
+        self.station.send(bytes, Duration::ZERO);
+        self.sleepers.reveille = None;
+        self.draw_lot();
+    }
+
+    /// Whether it awaits or owes something that will not wait for a window.
+    pub(super) fn has_begun(&self, by: Instant) -> bool {
+        let now = self.station.now;
+        self.sleepers.reveille.is_some()
+            || self.parent.is_engaged(by)
+            || self.children.values().any(|child| now < child.listens_until(&self.station))
+    }
+
+    pub(super) fn errands_by(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand> {
+        let parents = self.children.iter().map(|(node, child)| (*node, child.wants_at(&self.station), &child.vigil));
+        let is_due = |due: &[Instant; 2]| Lane::ALL.iter().any(|it| can_pay[*it as usize] && due[*it as usize] <= by);
+        let peers = parents.chain(self.parent.wants_at()).filter(|(_, due, _)| is_due(due));
+        peers.map(|(peer, _, vigil)| Errand { peer, asked_at: vigil.asked_at() }).collect()
+    }
+}
