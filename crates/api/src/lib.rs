@@ -154,6 +154,8 @@ pub enum Request {
     SavePower(bool),
     /// Keeps the machine awake for this long, in place of any earlier such request. Its shell sees to that. Replies `Done`.
     StayAwake(Duration),
+    /// Asks a neighbour on a modem for a frame, as soon as the radio can afford that. Replies `Done` at once.
+    Probe(NodeId),
     /// Replies `Health`, with what has reached this post outside readings since the last such request.
     TakeHealth,
     /// Replies `Revoked`.

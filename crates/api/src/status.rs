@@ -220,6 +220,10 @@ pub struct RadioStatus {
     #[serde(default)]
     pub barred: Vec<Class>,
     pub allowance: Option<AllowanceStatus>,
+    /// What a modem with a driver picks up between frames.
+    pub noise_dbm: Option<f64>,
+    /// Since a modem last passed on a frame, from anybody.
+    pub heard_s_ago: Option<f64>,
 }
 
 /// What a metered radio may send and receive.
@@ -242,6 +246,17 @@ pub struct LinkStatus {
     /// Since the neighbour was last heard. A modem can take minutes to miss one that has gone.
     #[serde(default)]
     pub heard_s_ago: f64,
+    /// Only a modem with a driver measures it.
+    pub signal: Option<SignalStatus>,
+}
+
+/// How a neighbour's last frame arrived.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SignalStatus {
+    pub rssi_dbm: f64,
+    /// FSK has none.
+    pub snr_db: Option<f64>,
+    pub measured_s_ago: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

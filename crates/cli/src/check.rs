@@ -56,6 +56,9 @@ fn check(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
     println!("node {} is a {}, and {tasks} issue tasks", me.node, me.role);
     println!("posts: {}", list(credentials.posts()));
     println!("radios: {}", list(settings.radios.keys()));
+    for (name, radio) in &settings.radios {
+        radio.summary().into_iter().for_each(|summary| println!("radio {name}: {summary}"));
+    }
     for warning in settings.warnings() {
         eprintln!("warning: {warning}");
     }

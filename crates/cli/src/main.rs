@@ -31,6 +31,7 @@ mod power;
 mod progress;
 mod publish;
 mod quarantine;
+mod range_test;
 mod reader;
 mod recv;
 mod rekey;
@@ -111,6 +112,8 @@ enum Command {
     Quarantine(quarantine::Args),
     /// Show a node's store, backlog and neighbours
     Status(status::Args),
+    /// Log a neighbour's signal on a modem as CSV, while you walk
+    RangeTest(range_test::Args),
     /// Add numbers, such as a battery's charge, to the health that this node sends its post
     Health(health::Args),
     /// Spare a sensor's weak battery, or keep the sensor from sleeping
@@ -153,6 +156,7 @@ fn main() -> ExitCode {
         Command::Quarantine(args) => quarantine::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
+        Command::RangeTest(args) => range_test::run(args),
         Command::Health(args) => health::run(args),
         Command::Power(args) => power::run(args),
         Command::Sim(args) => sim::run(args),

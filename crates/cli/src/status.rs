@@ -95,8 +95,10 @@ fn describe_radio(radio: &RadioStatus) -> String {
         format!("; {left} of {whole} left for the next {}", span(it.renewed_in_s))
     });
     let barred = if radio.barred.is_empty() { String::new() } else { format!("; closed to {}", list(&radio.barred)) };
+    let noise = radio.noise_dbm.map(|dbm| format!("; noise {dbm:.0} dBm")).unwrap_or_default();
+    let heard = radio.heard_s_ago.map(|ago| format!("; last frame {} ago", span(ago))).unwrap_or_default();
     format!(
-        "{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}{left}{allowance}{barred}",
+        "{name}: set to {} kbit/s, {carries}; {:.0}% busy{noise}{heard}{held}{left}{allowance}{barred}",
         configured_bps / 1000,
         100.0 * radio.load
     )
@@ -108,7 +110,11 @@ fn describe_neighbour(neighbour: &NeighbourStatus) -> String {
     let saving = if neighbour.saves_power { "; saves power" } else { "" };
     let NeighbourStatus { node, role, met_s_ago, .. } = *neighbour;
     let LinkStatus { loss, round_trip_ms, .. } = neighbour.link;
-    let link = format!("round trip {round_trip_ms:.0} ms, loss {:.0}%", 100.0 * loss);
+    let signal = neighbour.link.signal.as_ref().map_or(String::new(), |signal| {
+        let snr = signal.snr_db.map(|db| format!(", SNR {db:.1} dB")).unwrap_or_default();
+        format!("signal {:.0} dBm{snr}, ", signal.rssi_dbm)
+    });
+    let link = format!("{signal}round trip {round_trip_ms:.0} ms, loss {:.0}%", 100.0 * loss);
     format!("{node} ({role}), met {} ago, {link}, last progress {progress}{saving}{suspect}", span(met_s_ago))
 }
 

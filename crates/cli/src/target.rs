@@ -55,6 +55,10 @@ impl Target {
         Ok(if problem.retry { ExitCode::from(TRY_AGAIN) } else { ExitCode::FAILURE })
     }
 
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
     /// Prints the value as JSON or as text, whichever was asked for.
     pub fn print(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text() };

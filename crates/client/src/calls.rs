@@ -163,6 +163,11 @@ impl Client {
         self.0.send(hyper::Method::PUT, "/v1/power/awake", &awake).await.map(|json::Done {}| ())
     }
 
+    /// Asks a neighbour on a modem for a frame, whose signal the status then shows.
+    pub async fn probe(&self, node: NodeId) -> Result<(), Error> {
+        self.0.send(hyper::Method::POST, "/v1/probe", &json::Probe { node }).await.map(|json::Done {}| ())
+    }
+
     pub async fn posts(&self) -> Result<Posts, Error> {
         self.0.get("/v1/posts", &()).await
     }
@@ -260,6 +265,7 @@ impl Client {
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::SavePower(save) => self.save_power(save).await.map(|()| Reply::Done),
             Request::StayAwake(span) => self.stay_awake(span).await.map(|()| Reply::Done),
+            Request::Probe(node) => self.probe(node).await.map(|()| Reply::Done),
             Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),
             Request::Posts => self.posts().await.map(Reply::Posts),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),

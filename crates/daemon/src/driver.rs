@@ -168,9 +168,11 @@ impl<'a> Driver<'a> {
         for (index, radio) in self.world.radios.iter_mut().enumerate() {
             fed |= radio.receive(cx, self.world.clock.now().mono, &mut self.incoming, |from, datagram| {
                 let now = self.world.clock.now();
-                if !self.world.sleeper.is_deaf(now.mono) {
-                    self.node.handle_datagram(now, index, from, datagram);
+                if self.world.sleeper.is_deaf(now.mono) {
+                    return None;
                 }
+                self.node.handle_datagram(now, index, from, datagram);
+                self.node.last_speaker()
             })?;
         }
         while let Poll::Ready(Some(call)) = self.world.calls.poll_recv(cx) {
@@ -281,6 +283,7 @@ impl<'a> Driver<'a> {
                 status.faults.retain(|own| around.iter().all(|other| other.part != own.part));
                 status.faults.extend(around);
                 status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
+                self.world.radios.iter().enumerate().for_each(|(place, radio)| radio.describe(place, now, status));
             } else {
                 self.world.sleeper.handle_reply(now);
             }

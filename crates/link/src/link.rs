@@ -47,6 +47,8 @@ pub struct Link {
     specs: Vec<RadioSpec>,
     casts: Casts,
     rota: Rota,
+    /// Who sent the last datagram, if that is known.
+    pub last_speaker: Option<NodeId>,
     /// The latest time that the caller has given.
     now: Instant,
     events: VecDeque<Event>,
@@ -64,6 +66,7 @@ impl Link {
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
             modems: modems.into_iter().map(|(radio, spec)| engine_for(&ip.identity, radio, spec, now, seed)).collect(),
+            last_speaker: None,
             rota: Rota::new(&ip.identity, radios, now, seed),
             now,
             ip,

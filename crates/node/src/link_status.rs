@@ -8,6 +8,8 @@ use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
 
 pub fn radio_status(index: usize, report: RadioReport, airtime_left: Option<Duration>) -> RadioStatus {
     RadioStatus {
+        noise_dbm: None,
+        heard_s_ago: None,
         name: index.to_string(),
         configured_bps: report.configured_bps,
         measured_bps: report.measured_bps,
@@ -30,6 +32,7 @@ pub fn link_status(
         frame_limit_bytes: frame_limit,
         round_trip_ms: round_trip.as_secs_f64() * 1e3,
         heard_s_ago: (now - heard_at).as_secs_f64(),
+        signal: None,
     }
 }
 

@@ -1,5 +1,6 @@
 // The figures, warnings and lists around the map.
 
+import { showSignals } from "./signals.js";
 import { pathInWords } from "./health.js";
 import { BANDS, bandOf } from "./paint.js";
 import { ago, button, byId, duration, element, excerpt, fill, note, number, who } from "./text.js";
@@ -26,6 +27,7 @@ export function showSummary({ status, missed, nodes, history, overdue_tasks }, t
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
   fill(byId("headlines"), headlines.map(headline));
   fill(byId("warnings"), warnings(status, missed, history).map((text) => element("li", {}, text)));
+  showSignals(status);
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
 }
 

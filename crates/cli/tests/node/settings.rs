@@ -9,6 +9,8 @@ use crate::shell::{fails, run};
 const CHECK: &str = "check --settings node.toml";
 const RADIO: &str = "[radios.a]\nrate_bps = 9600\nmtu = 240\nbind = \"127.0.0.1:4556\"\n";
 const MODEM: &str = "[radios.a]\nrate_bps = 5470\nmtu = 240\nkiss = \"tcp://127.0.0.1:8001\"\noverhead_us = 20000\n";
+const DRIVEN: &str = "[radios.a]\ndriver = 'rnode'\ndevice = '/dev/ttyUSB0'\nregion = 'US915'\nfrequency = 920\n\
+                      preset = 'lora-sf9-500'\ntx_power_dbm = 22\n";
 
 #[tokio::test]
 async fn the_largest_cap_means_no_limit() {
@@ -51,6 +53,47 @@ fn a_mistake_is_named_by_file_line_and_cause() {
         fs::write(rig.path(1, "node.toml"), settings).unwrap();
         fails(&rig.path(1, ""), CHECK, expected);
     }
+}
+
+#[test]
+fn a_driver_takes_only_lawful_settings_and_says_what_they_come_to() {
+    let rig = Rig::new(&[Sensor]);
+    let europe = DRIVEN.replace("US915", "EU868").replace("920", "869.525").replace("sf9-500", "sf7-125");
+    let chip = DRIVEN.replace("rnode", "sx1262");
+    for (settings, expected) in [
+        (DRIVEN.replace("sf9-500", "sf7-125"), "node.toml:1: 47 CFR 15.247(a)(2) lets a signal stay"),
+        (DRIVEN.replace("920", "868.1"), "set `frequency` to between 902.5 and 927.5"),
+        (DRIVEN.replace("920", "920000000"), "node.toml:5: `frequency` is in MHz"),
+        (DRIVEN.replace("920", "nan"), "`frequency` is in MHz"),
+        (format!("{DRIVEN}antenna_gain_dbi = 15"), "set `tx_power_dbm = 21`"),
+        (format!("{DRIVEN}antenna_gain_dbi = nan"), "`antenna_gain_dbi` must be from"),
+        (europe.replace("869.525", "868.1"), "Decision 2006/771/EC allows at most 14 dBm"),
+        (format!("{europe}duty_cycle = 1"), "a `duty_cycle` of at most 0.1"),
+        (format!("{europe}duty_cycle = -1"), "such as 0.1 for 10%"),
+        (europe.replace("869.525", "869").replace("= 22", "= 14"), "too small for frames as slow"),
+        (europe.replace("lora-sf7-125", "fsk-50"), "has only LoRa"),
+        (DRIVEN.replace("US915", "AS923"), "expected one of `"),
+        (DRIVEN.replace("lora-sf9-500", "fast"), "the presets are lora-sf5-500, "),
+        (DRIVEN.replace("region", "#"), "needs `region`"),
+        (DRIVEN.replace("device", "kiss"), "has `device` in place of `kiss`"),
+        (DRIVEN.replace("driver", "#"), "`device` needs a `driver`"),
+        (format!("{DRIVEN}rate_bps = 5470"), "leave those out"),
+        (format!("{DRIVEN}mtu = 255"), "at most 254"),
+        (format!("{DRIVEN}metered = true"), "only an IP radio"),
+        (format!("{DRIVEN}interface = 'lo'"), "a radio with `driver` takes no `interface`"),
+        (format!("{DRIVEN}tcxo_volts = 1.8"), "only for `driver = \"sx1262\"`"),
+        (chip.replace("= 22", "= 31"), "must be from -9 to 22"),
+        (chip.clone(), "needs `pins`"),
+        (format!("{chip}pins = {{ reset = 1, busy = 2, dio1 = 1 }}"), "the same number"),
+        (format!("{chip}tcxo_volts = 5"), "`tcxo_volts` is one of"),
+        (RADIO.replace("rate_bps", "#"), "a radio needs `rate_bps`"),
+    ] {
+        fs::write(rig.path(1, "node.toml"), settings).unwrap();
+        fails(&rig.path(1, ""), CHECK, expected);
+    }
+    fs::write(rig.path(1, "node.toml"), europe).unwrap();
+    let said = run(&rig.path(1, ""), CHECK);
+    assert!(said.contains("radio a: 5468 bit/s, 395 ms for a full frame, and a duty cycle of 10%"), "{said}");
 }
 
 #[test]

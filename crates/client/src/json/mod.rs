@@ -46,6 +46,13 @@ pub struct Awake {
     pub for_s: Seconds,
 }
 
+/// The neighbour to ask for a frame.
+#[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Probe {
+    pub node: embermesh_bundle::NodeId,
+}
+
 /// A decree is on the node's disk.
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct Published {

@@ -95,12 +95,21 @@ fn add_families(registry: &mut Registry, status: &Status) {
         of_radios(|it| Some(it.frame_price_ms / 1e3)),
     );
     add("radio_airtime_left_seconds", "What a duty cycle leaves it", "radio", of_radios(|it| it.airtime_left_s));
+    add("radio_noise_dbm", "What a modem picks up between frames", "radio", of_radios(|it| it.noise_dbm));
+    add("radio_quiet_seconds", "Since a modem last heard a frame", "radio", of_radios(|it| it.heard_s_ago));
     add("radio_load", "The share of the last 10 s for which it was busy", "radio", of_radios(|it| Some(it.load)));
     add("radio_pace", "Below 1 while the node holds back for a full channel", "radio", of_radios(|it| Some(it.pace)));
 
     let of_links = |value: fn(&LinkStatus) -> Option<f64>| {
         status.neighbours.iter().filter_map(|it| Some((it.node.to_string(), value(&it.link)?))).collect()
     };
+    add(
+        "link_rssi_dbm",
+        "The strength of its last frame",
+        "neighbour",
+        of_links(|it| Some(it.signal.as_ref()?.rssi_dbm)),
+    );
+    add("link_snr_db", "That frame's signal over the noise", "neighbour", of_links(|it| it.signal.as_ref()?.snr_db));
     add("link_loss", "The share of frames with data that are lost", "neighbour", of_links(|it| Some(it.loss)));
     add(
         "link_round_trip_seconds",

@@ -58,6 +58,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/health", put(state::set_health))
         .route("/v1/power", put(state::save_power))
         .route("/v1/power/awake", put(state::stay_awake))
+        .route("/v1/probe", post(state::probe))
         .route("/v1/timer", get(state::set_timer))
         .route("/v1/timer/elapsed", post(state::read_timer))
         .route("/v1/status", get(state::status))
@@ -101,6 +102,7 @@ fn routes(node: Handle) -> Router {
         state::set_health,
         state::save_power,
         state::stay_awake,
+        state::probe,
         state::set_timer,
         state::read_timer,
         state::status,

@@ -4,7 +4,7 @@ use axum::extract::State;
 use embermesh_api::status::{Status, Trace};
 use embermesh_api::{Gauges, Posts, Reply, Request};
 use embermesh_bundle::MessageId;
-use embermesh_client::json::{Awake, Done, Elapsed, Power, Timer};
+use embermesh_client::json::{Awake, Done, Elapsed, Power, Probe, Timer};
 
 use super::{Failure, Json, Path};
 use crate::Handle;
@@ -64,6 +64,14 @@ pub async fn save_power(State(node): State<Handle>, Json(Power { save }): Json<P
 #[utoipa::path(put, path = "/v1/power/awake", request_body = Awake, responses((status = 200, body = Done), Failure))]
 pub async fn stay_awake(State(node): State<Handle>, Json(Awake { for_s }): Json<Awake>) -> Result<Json<Done>, Failure> {
     super::sending::done(node.call(Request::StayAwake(for_s.0)).await?)
+}
+
+/// Ask a neighbour on a modem for a frame
+///
+/// The reply comes at once, and the status shows the frame's signal once it has arrived.
+#[utoipa::path(post, path = "/v1/probe", request_body = Probe, responses((status = 200, body = Done), Failure))]
+pub async fn probe(State(node): State<Handle>, Json(probe): Json<Probe>) -> Result<Json<Done>, Failure> {
+    super::sending::done(node.call(Request::Probe(probe.node)).await?)
 }
 
 /// A timer that starts now, and goes on while the node is off

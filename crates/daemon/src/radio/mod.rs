@@ -1,10 +1,10 @@
-//! One radio: UDP on an IP radio's network, a KISS modem, or one socket to the link emulator.
+//! One radio: UDP on an IP radio's network, a modem, or one socket to the link emulator.
 //!
 //! A radio that is missing is a fault of that radio alone. It is taken up whenever it appears.
 
 mod attachment;
 mod audience;
-mod kiss;
+mod modem;
 mod sockets;
 
 pub use attachment::addresses_by_interface;
@@ -15,7 +15,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use embermesh_api::status::FaultStatus;
+use embermesh_api::status::{FaultStatus, Status};
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_node::Copies;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -23,7 +23,7 @@ use tracing::warn;
 
 use self::attachment::{Attachment, Locator, on_link};
 use self::audience::Audience;
-use self::kiss::KissRadio;
+use self::modem::ModemRadio;
 use self::sockets::Sockets;
 use crate::Fault;
 use crate::emulated::{self, Envelope};
@@ -35,15 +35,15 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub enum Radio {
     Real(Box<RealRadio>),
-    Kiss(KissRadio),
+    Modem(ModemRadio),
     Emulated(EmulatedRadio),
 }
 
 impl Radio {
     pub fn open_all(settings: &Settings, node: NodeId) -> Result<Vec<Self>> {
         let spoken_for: Vec<_> = settings.radios.values().map(|radio| radio.local_address().ip()).collect();
-        let open = |(name, radio): (&String, &settings::Radio)| match (&radio.kiss, radio.emulator) {
-            (Some(line), _) => Ok(Self::Kiss(KissRadio::open(name, line.clone(), radio.baud()))),
+        let open = |(name, radio): (&String, &settings::Radio)| match (radio.device(), radio.emulator) {
+            (Some(device), _) => ModemRadio::open(name, device).map(Self::Modem),
             (None, None) => Ok(Self::Real(RealRadio::open(name, radio, spoken_for.clone()).into())),
             (None, Some(emulator)) => EmulatedRadio::open(radio.local_address(), emulator, node).map(Self::Emulated),
         };
@@ -53,7 +53,7 @@ impl Radio {
     /// `None` broadcasts. A datagram that cannot be sent is lost, as it might have been on air.
     pub fn send(&mut self, now: Instant, to: Option<SocketAddr>, datagram: &[u8]) -> Option<Copies> {
         match (self, to) {
-            (Self::Kiss(radio), _) => radio.send(datagram),
+            (Self::Modem(radio), _) => radio.modem.send(datagram),
             (Self::Emulated(radio), _) => radio.send(to, datagram),
             (Self::Real(radio), Some(to)) => radio.send(to, datagram),
             (Self::Real(radio), None) => return radio.beacon(now, datagram),
@@ -72,23 +72,24 @@ impl Radio {
     pub fn look_again(&mut self) {
         match self {
             Self::Real(radio) => radio.look(),
-            Self::Kiss(radio) => radio.retry_now(),
+            Self::Modem(radio) => radio.modem.retry_now(),
             Self::Emulated(_) => {}
         }
     }
 
     /// Passes on the datagrams that wait. Returns whether there were any; if not, the task is woken when there are.
+    /// `each` returns who sent the datagram.
     pub fn receive(
         &mut self,
         cx: &mut Context,
         now: Instant,
         buffer: &mut [u8; BUFFER_BYTES],
-        mut each: impl FnMut(SocketAddr, &mut [u8]),
+        mut each: impl FnMut(SocketAddr, &mut [u8]) -> Option<NodeId>,
     ) -> io::Result<bool> {
         match self {
-            Self::Real(radio) => radio.receive(cx, now, buffer, each),
+            Self::Real(radio) => radio.receive(cx, now, buffer, |from, datagram| _ = each(from, datagram)),
             // A modem has no addresses.
-            Self::Kiss(radio) => Ok(radio.receive(cx, |datagram| each(([0; 4], 0).into(), datagram))),
+            Self::Modem(radio) => Ok(radio.receive(cx, now, |datagram| each(([0; 4], 0).into(), datagram))),
             Self::Emulated(radio) => radio.sockets.receive(cx, buffer, |_, bytes| {
                 if let Some((envelope, _)) = Envelope::split(bytes) {
                     each(emulated::address_of(envelope.from), &mut bytes[Envelope::BYTES..]);
@@ -97,10 +98,17 @@ impl Radio {
         }
     }
 
+    /// Adds what only a driver knows to a status in which the radio has that `place`.
+    pub fn describe(&self, place: usize, now: Instant, status: &mut Status) {
+        if let Self::Modem(radio) = self {
+            radio.describe(place, now, status);
+        }
+    }
+
     pub fn fault(&self) -> Option<FaultStatus> {
         match self {
             Self::Real(radio) => radio.fault.status(),
-            Self::Kiss(radio) => radio.fault.status(),
+            Self::Modem(radio) => radio.fault.status(),
             Self::Emulated(_) => None,
         }
     }
@@ -128,7 +136,7 @@ impl RealRadio {
             locator: Locator::new(settings, spoken_for),
             open: None,
             looking,
-            audience: Audience::new(listed, settings.group().is_none(), settings.rate_bps),
+            audience: Audience::new(listed, settings.group().is_none(), settings.spec().rate_bps),
             fault: Fault::new(format!("radio {name}")),
         };
         radio.look();

@@ -2,7 +2,6 @@
 
 mod address;
 mod file;
-mod kiss;
 mod power;
 mod radio;
 
@@ -14,7 +13,6 @@ pub use address::Address;
 use embermesh_node::Tuning;
 use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
-pub use kiss::KissLine;
 pub use power::Power;
 pub(crate) use power::{MILLISECONDS, SECONDS};
 pub use radio::{Emulator, Radio};

@@ -1,5 +1,7 @@
 //! The settings of one radio.
 
+mod driven;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -7,9 +9,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Bar, Class};
 use embermesh_link::{MIN_MTU, Padding, RadioKind, RadioSpec, Tariff};
+use embermesh_modem::{Address as Line, Device, Pins, TcxoVolts};
+use embermesh_phy::{Driver, Frequency, Preset, Region, Waveform};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Address, KissLine};
+use super::Address;
 
 /// The most is what an Ethernet frame holds after the IPv4 and UDP headers.
 const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
@@ -18,19 +22,19 @@ const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
 const MOST_OVERHEAD_US: u64 = 10_000_000;
 const MOST_JITTER_MS: u64 = 10_000;
 /// A stock RNode's. Too much only costs capacity, but with too little the turns on a channel overlap.
-const USUAL_JITTER_MS: u64 = 400;
+const USUAL_JITTER: Duration = Duration::from_millis(400);
 /// An idle link takes half of it.
 const LEAST_BYTES_A_DAY: u64 = 200_000;
 const USUAL_BAUD: u32 = 115_200;
 const USUAL_PORT: u16 = 4556;
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
-/// Either `interface` or `bind` or both, or `kiss`, or `emulator`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Either `interface` or `bind` or both, or `driver`, or `kiss`, or `emulator`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Radio {
-    pub rate_bps: u64,
-    pub mtu: usize,
+    rate_bps: Option<u64>,
+    mtu: Option<usize>,
     /// The airtime of each datagram's preamble and header. A radio that has it is a modem.
     overhead_us: Option<u64>,
     /// How much the time from handing a modem a datagram to its sending it can vary on a clear channel.
@@ -45,7 +49,17 @@ pub struct Radio {
     classes: Option<Vec<Class>>,
     /// What a metered radio may send and receive.
     bytes_a_day: Option<u64>,
-    pub kiss: Option<KissLine>,
+    kiss: Option<Line>,
+    /// The kind of a modem that the node sets up itself. The keys up to `tcxo_volts` go with it.
+    driver: Option<Driver>,
+    device: Option<Line>,
+    region: Option<Region>,
+    frequency: Option<Frequency>,
+    preset: Option<Preset>,
+    tx_power_dbm: Option<i8>,
+    antenna_gain_dbi: Option<f64>,
+    pins: Option<Pins>,
+    tcxo_volts: Option<TcxoVolts>,
     /// The speed of the serial port.
     baud: Option<u32>,
     /// The network interface, whatever addresses it has.
@@ -77,33 +91,31 @@ impl Radio {
             }
         };
         Self {
-            rate_bps,
-            mtu,
+            rate_bps: Some(rate_bps),
+            mtu: Some(mtu),
             overhead_us,
             jitter_ms,
             duty_cycle: Some(spec.duty_cycle).filter(|&share| share < 1.0),
             metered: spec.is_metered.then_some(true),
-            classes: None,
-            bytes_a_day: None,
-            kiss: None,
-            baud: None,
-            interface: None,
-            bind: None,
-            broadcast: None,
-            peers: Vec::new(),
             emulator: Some(emulator),
+            ..Self::default()
         }
     }
 
+    /// Only for settings that have been checked.
     pub fn spec(&self) -> RadioSpec {
-        let spec = match self.overhead_us {
-            Some(overhead_us) => RadioSpec::modem(self.rate_bps, self.mtu, Duration::from_micros(overhead_us))
-                .with_jitter(Duration::from_millis(self.jitter_ms.unwrap_or(USUAL_JITTER_MS))),
-            None => RadioSpec::ip(self.rate_bps, self.mtu),
+        let driven = self.driven().ok().flatten();
+        let waveform = driven.as_ref().map(|it| it.waveform);
+        let rate_bps = self.rate_bps.or(self.preset.map(|it| it.rate_bps().into())).unwrap_or_default();
+        let mtu = self.mtu.unwrap_or(Waveform::USUAL_MTU);
+        let jitter = self.jitter_ms.map(Duration::from_millis).or(waveform.map(Waveform::jitter));
+        let spec = match self.overhead_us.map(Duration::from_micros).or(waveform.map(Waveform::overhead)) {
+            Some(overhead) => RadioSpec::modem(rate_bps, mtu, overhead).with_jitter(jitter.unwrap_or(USUAL_JITTER)),
+            None => RadioSpec::ip(rate_bps, mtu),
         };
         let padding = if self.kiss.is_some() { Padding::KISS } else { Padding::NONE };
         RadioSpec {
-            duty_cycle: self.duty_cycle.unwrap_or(1.0),
+            duty_cycle: driven.map(|it| it.duty_cycle).or(self.duty_cycle).unwrap_or(1.0),
             is_metered: self.metered == Some(true),
             tariff: Tariff { bar: self.bar().unwrap_or_default(), bytes_a_day: self.bytes_a_day },
             padding,
@@ -123,12 +135,26 @@ impl Radio {
         [Bar::Nothing, Bar::Files, Bar::Readings].into_iter().find(|&bar| Class::ALL.iter().all(|&it| fits(bar, it)))
     }
 
-    pub(crate) fn baud(&self) -> u32 {
+    /// `None` for a radio on a network.
+    pub(crate) fn device(&self) -> Option<Device> {
+        let plain = self.kiss.clone().map(|address| Device::Kiss { address, baud: self.baud() });
+        plain.or(self.driven().ok()?.map(|it| it.device))
+    }
+
+    fn line(&self) -> Option<&Line> {
+        self.kiss.as_ref().or(self.device.as_ref())
+    }
+
+    fn has_serial_port(&self) -> bool {
+        matches!(self.line(), Some(Line::Serial(_))) && self.driver != Some(Driver::Sx1262)
+    }
+
+    fn baud(&self) -> u32 {
         self.baud.unwrap_or(USUAL_BAUD)
     }
 
     pub(crate) fn lacks_broadcast(&self) -> bool {
-        self.kiss.is_none() && self.emulator.is_none() && self.group().is_none()
+        self.line().is_none() && self.emulator.is_none() && self.group().is_none()
     }
 
     pub(crate) fn named_interface(&self) -> Option<&str> {
@@ -173,7 +199,7 @@ impl Radio {
     pub(super) fn warnings(&self) -> impl Iterator<Item = String> {
         // A serial line takes ten bits for a byte.
         let line_bps = u64::from(self.baud()) * 8 / 10;
-        let is_choked = matches!(self.kiss, Some(KissLine::Serial(_))) && line_bps < self.rate_bps;
+        let is_choked = self.has_serial_port() && line_bps < self.spec().rate_bps;
         let choked = is_choked.then(|| {
             format!(
                 "has a serial line that carries only {line_bps} bit/s, so frames will queue and be sent again; \
@@ -185,23 +211,31 @@ impl Radio {
     }
 
     fn check(&self) -> Result<(), String> {
-        if !RATES_BPS.contains(&self.rate_bps) {
+        if let (None, Some(key)) =
+            (self.driven()?, self.rate_bps.map_or(Some("rate_bps"), |_| self.mtu.is_none().then_some("mtu")))
+        {
+            return Err(format!("a radio needs `{key}`, unless it has a `driver`"));
+        }
+        if self.rate_bps.is_some_and(|rate| !RATES_BPS.contains(&rate)) {
             return Err(format!("`rate_bps` must be from {} to {}", RATES_BPS.start(), RATES_BPS.end()));
         }
-        if !MTUS.contains(&self.mtu) {
+        if self.mtu.is_some_and(|mtu| !MTUS.contains(&mtu)) {
             return Err(format!("`mtu` must be from {} to {}", MTUS.start(), MTUS.end()));
         }
         let is_placed = self.bind.is_some() || self.named_interface().is_some();
         let is_on_a_network = is_placed || self.beacon_addresses().next().is_some();
-        if self.kiss.is_some() && (is_on_a_network || self.emulator.is_some()) {
-            return Err("a radio with `kiss` takes no `interface`, `bind`, `broadcast`, `peers` or `emulator`".into());
+        if self.line().is_some() && (is_on_a_network || self.emulator.is_some()) {
+            let key = if self.kiss.is_some() { "kiss" } else { "driver" };
+            return Err(format!(
+                "a radio with `{key}` takes no `interface`, `bind`, `broadcast`, `peers` or `emulator`"
+            ));
         }
         if self.emulator.is_some() && is_on_a_network {
             return Err("a radio with `emulator` takes no `interface`, `bind`, `broadcast` or `peers`".into());
         }
-        if self.emulator.is_none() && self.kiss.is_none() && !is_placed {
+        if self.emulator.is_none() && self.line().is_none() && !is_placed {
             return Err(
-                "a radio needs `bind`, such as \"192.168.7.2:4556\", or `interface`, such as \"wlan0\", or `kiss`"
+                "a radio needs `bind`, such as \"192.168.7.2:4556\", or `interface`, such as \"wlan0\", or `driver` or `kiss`"
                     .into(),
             );
         }
@@ -227,24 +261,22 @@ impl Radio {
                 "a modem needs `overhead_us`, the airtime of a frame's preamble and header, such as 20000".into()
             );
         }
-        if self.overhead_us.is_some() && self.metered == Some(true) {
+        if self.spec().is_modem() && self.metered == Some(true) {
             return Err("only an IP radio can be `metered`".into());
         }
         if self.overhead_us > Some(MOST_OVERHEAD_US) {
             return Err(format!("`overhead_us` must be at most {MOST_OVERHEAD_US}"));
         }
-        if self.jitter_ms.is_some() && self.overhead_us.is_none() {
-            return Err("`jitter_ms` is only for a modem, which has `overhead_us`".into());
+        if self.jitter_ms.is_some() && !self.spec().is_modem() {
+            return Err("`jitter_ms` is only for a modem, which has `driver` or `overhead_us`".into());
         }
         if self.jitter_ms > Some(MOST_JITTER_MS) {
             return Err(format!("`jitter_ms` must be at most {MOST_JITTER_MS}"));
         }
-        match self.kiss {
-            Some(KissLine::Serial(_)) if u64::from(self.baud()) < *RATES_BPS.start() => {
+        match self.baud {
+            Some(_) if !self.has_serial_port() => Err("`baud` is only for a modem on a serial port".into()),
+            Some(baud) if u64::from(baud) < *RATES_BPS.start() => {
                 Err(format!("`baud` must be at least {}", RATES_BPS.start()))
-            }
-            None | Some(KissLine::Tcp(_)) if self.baud.is_some() => {
-                Err("`baud` is only for a modem on a serial port".into())
             }
             _ => Ok(()),
         }
@@ -274,6 +306,9 @@ impl Radio {
             }
             Some(..1.0) if !self.peers.is_empty() || self.lacks_broadcast() => {
                 Err("a radio with a `duty_cycle` needs broadcast, and no `peers`: a beacon for each could exceed it")
+            }
+            None if !self.spec().can_send() => {
+                Err("the duty cycle on this `frequency` is too small for frames as slow as this `preset`'s")
             }
             _ if !self.spec().can_send() => Err("this `duty_cycle` is too small for frames as slow as this radio's"),
             _ => Ok(()),

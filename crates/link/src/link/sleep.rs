@@ -83,6 +83,7 @@ impl Link {
             Some(&Place::Modem(place)) => (self.modems[place].take_speaker(), self.modems[place].delay()),
             None => return,
         };
+        self.last_speaker = speaker;
         if datagram.first() == Some(&REVEILLE)
             && let Some(hearing) = self.rota.hear(radio, datagram, delay, self.now)
         {

@@ -121,7 +121,7 @@ impl Core {
                 self.relaying().save_power(saves_power);
                 at_once(Reply::Done)
             }
-            Request::StayAwake(_) => at_once(Reply::Done),
+            Request::StayAwake(_) | Request::Probe(_) => at_once(Reply::Done),
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
             Request::ListRevoked => at_once(Reply::Revoked(self.common.keyring.revocations())),
             Request::ListHeardAlerts { within } => at_once(Reply::HeardAlerts(self.common.heard_alerts.list(

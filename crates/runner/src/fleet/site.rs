@@ -4,15 +4,15 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::resource::{Resource, getrlimit, rlim_t, setrlimit};
 
 use crate::brood::Brood;
 
 /// A socket's whole path may have 107 bytes, of which our folder and the node's number take 28.
 const MAX_TEMP_DIR_BYTES: usize = 72;
 /// Connections for the inbox, the reports and submissions.
-const FILES_PER_NODE: u64 = 3;
-const OTHER_FILES: u64 = 128;
+const FILES_PER_NODE: rlim_t = 3;
+const OTHER_FILES: rlim_t = 128;
 
 pub struct Site {
     /// The `embermesh` binary.
@@ -44,7 +44,7 @@ fn unique_folder(parent: &Path, prefix: &str) -> Result<tempfile::TempDir> {
 }
 
 fn allow_open_files(nodes: usize) -> Result<()> {
-    let needed = nodes as u64 * FILES_PER_NODE + OTHER_FILES;
+    let needed = nodes as rlim_t * FILES_PER_NODE + OTHER_FILES;
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     ensure!(
         hard >= needed,
