@@ -96,6 +96,11 @@ impl Floor {
         if at < self.shut.start { at } else { at + (self.shut.end - from.max(self.shut.start)) }
     }
 
+    /// Takes back from the load what has just been counted.
+    pub fn leave_out(&mut self, airtime: Duration) {
+        self.taken = self.taken.saturating_sub(airtime);
+    }
+
     /// Counts a datagram that has just been heard toward the load, as far as no reservation has.
     pub fn hear(&mut self, now: Instant, airtime: Duration) {
         let unreserved = airtime.min(now - self.open_from);
@@ -103,6 +108,11 @@ impl Floor {
         let began = Instant::ZERO + (now - Instant::ZERO).saturating_sub(airtime);
         // What comes in open time stands for more that has collided, and has not been heard.
         self.rest(now, began, airtime * 8 / 7 + unreserved / 2);
+    }
+
+    /// The same, for a datagram that yields to all others. It is no load, and only needs its rest.
+    pub fn hear_aside(&mut self, now: Instant, airtime: Duration) {
+        self.rest(now, Instant::ZERO + (now - Instant::ZERO).saturating_sub(airtime), airtime * 8 / 7);
     }
 
     /// Modems that hear each other would fill every moment, so each datagram is to have a `span` to itself in the long run.

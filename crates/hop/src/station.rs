@@ -34,6 +34,7 @@ pub struct Station {
     pub rival_heard_at: Option<Instant>,
     /// When its last datagram will have left.
     pub sending_until: Instant,
+    pub may_sleep: bool,
     /// Its radio may have been off until then, so a call that it has missed says nothing of the link.
     pub listens_since: Instant,
     lag_changed_at: Instant,
@@ -54,6 +55,7 @@ impl Station {
             now,
             strain: 0,
             sending_until: now,
+            may_sleep: false,
             listens_since: now,
             lag_changed_at: now,
             rival_heard_at: None,

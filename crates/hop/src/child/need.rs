@@ -39,7 +39,8 @@ impl Child {
         // What wakes it that often will have something by then.
         let guess = lull
             .map(|lull| need(lull.max(SHORTEST_LULL), if lull < SHORTEST_LULL { self.forecast.bytes() } else { 0 }));
-        let need = on_beat.or(guess.filter(|_| self.wish.is_none())).filter(|_| self.terms.books)?;
+        let need =
+            on_beat.or(guess.filter(|_| self.wish.is_none())).filter(|_| self.terms.books && self.may_book(station))?;
         // The next reading will be as much an only copy as the one that is leaving.
         Some(Need { rank: if host.has_only_copy() { Rank::OnlyCopy } else { Rank::Normal }, ..need })
     }

@@ -101,7 +101,7 @@ impl Child {
             return Step::WaitUntil(at);
         }
         // A knock is cheaper to lose. Until it has a beat to book, all of its crowd may read in the same second.
-        let may_be_in_step = self.terms.books && self.forecast.is_new();
+        let may_be_in_step = self.terms.books && self.forecast.is_new() && self.may_book(station);
         let is_bold = self.asking.failed.is_none()
             && self.wish.is_none()
             && (rank == Rank::Urgent || !station.floor.is_contended(now) && !may_be_in_step);
@@ -134,7 +134,8 @@ impl Child {
         (left_at + self.terms.pace() + behind).max(station.floor.free_at().min(left_at + 16 * call)) + call
     }
 
-    pub(super) fn answer_due_by(&self, station: &Station) -> Option<Instant> {
+    /// When the answer to a datagram that had no turn is overdue.
+    pub fn answer_due_by(&self, station: &Station) -> Option<Instant> {
         self.asking.asked.map(|(left_at, _)| self.answer_overdue_at(left_at, station))
     }
 

@@ -241,17 +241,15 @@ impl ModemEngine for Cell {
     }
 
     fn cast_gate(&self) -> Instant {
-        self.station.floor.settled_at()
+        self.open_for_cast()
     }
 
     fn sent_cast(&mut self, bytes: usize) {
-        self.station.send(bytes, Duration::ZERO);
+        self.handle_cast_sent(bytes);
     }
 
-    /// Frames do not yet keep to a caster's turns.
     fn expect_casts(&mut self, turns: CastingTurns) {
-        let now = self.station.now;
-        self.vigil_mut(turns.peer).into_iter().for_each(|vigil| vigil.hear(now));
+        self.follow_casts(turns);
     }
 
     fn take_speaker(&mut self) -> Option<NodeId> {

@@ -9,8 +9,10 @@
 //! | `neighbours` | who is heard, whom to join, prices and liveness |
 //! | `receive`, `transmit` | one datagram in, and the choice of the next out |
 //! | `sleep` | keeping to sleepers' hours |
+//! | `casts` | making room for groups' files |
 //! | `engine` | the calls that [`Link`](crate::Link) makes |
 
+mod casts;
 mod engine;
 mod neighbours;
 mod parent;
@@ -38,7 +40,7 @@ use self::parent::Parent;
 use self::sleep::Sleepers;
 use crate::channel::Channel;
 use crate::handshake::Identity;
-use crate::{Dialect, Event, RadioSpec};
+use crate::{CastingTurns, Dialect, Event, RadioSpec};
 
 pub struct Cell {
     /// Its place among the node's radios.
@@ -52,6 +54,10 @@ pub struct Cell {
     beacons: Beacons,
     parent: Parent,
     sleepers: Sleepers,
+    /// Those of the neighbour that supplies it with a group's file.
+    casting_turns: Option<CastingTurns>,
+    /// From 0 to 1. It spreads what has waited for a window or for a caster's turn.
+    lot: f32,
     /// This node as the child of each of its parents, met or being joined.
     children: BTreeMap<NodeId, Child>,
     meetings: BTreeMap<NodeId, Met>,
@@ -108,6 +114,8 @@ impl Cell {
             station,
             parent: Parent::default(),
             sleepers: Sleepers::default(),
+            casting_turns: None,
+            lot: 0.0,
             children: BTreeMap::new(),
             meetings: BTreeMap::new(),
             farewells: VecDeque::new(),

@@ -10,13 +10,18 @@ use embermesh_trust::Certificate;
 
 use super::Cell;
 use super::parent::ROUND;
+use crate::wire::CAST;
 use crate::{Event, Lane};
 
 impl Cell {
     /// Takes any bytes at all.
     pub(super) fn receive(&mut self, from: SocketAddr, datagram: &mut [u8]) {
         let (now, bytes) = (self.station.now, datagram.len());
-        self.station.floor.hear(now, self.station.timing.airtime(bytes.min(self.spec.mtu)));
+        let airtime = self.station.timing.airtime(bytes.min(self.spec.mtu));
+        if datagram.first() == Some(&CAST) && self.avoids_casts() {
+            return self.station.floor.hear_aside(now, airtime);
+        }
+        self.station.floor.hear(now, airtime);
         if let Some(head) = FrameHead::parse(datagram) {
             self.hear_frame(head, datagram);
         } else if datagram.first() == Some(&JOIN) {

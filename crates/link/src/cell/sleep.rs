@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_hop::floor::Ticket;
+use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::vigil::Vigil;
 use rand::Rng;
@@ -31,9 +32,21 @@ const LEAST_WINDOW: u32 = 3;
 pub struct Sleepers {
     own: Option<Hours>,
     others: BTreeMap<NodeId, Hours>,
-    /// From 0 to 1, and drawn anew with each datagram that is sent.
-    lot: f32,
     reveille: Option<Ticket>,
+}
+
+impl Sleepers {
+    /// By lane. While both ends are awake, that is early in their waking.
+    fn listens_at(&self, peer: NodeId, vigil: &Vigil, lot: f32, station: &Station) -> [Instant; 2] {
+        let theirs = self.others.get(&peer);
+        let Some(hours) = theirs.or(self.own.as_ref()) else { return [Instant::ZERO; 2] };
+        let (at, window) = (reach(theirs, station.now, station.now, vigil.asked_at()), hours.window);
+        let stay = self.own.iter().fold(hours.least_stay(at), |stay, own| stay.min(own.least_stay(at)));
+        let rush = station.timing.frame().mul_f32(RUSH_FRAMES * lot).min(window / 2);
+        let delays =
+            [window.mul_f32(HEAD_START) + rush / 2, stay.saturating_sub(window).max(window).mul_f32(GATHERING) + rush];
+        delays.map(|delay| Instant::ZERO + (at + delay - Instant::ZERO).saturating_sub(hours.phase(at)))
+    }
 }
 
 impl Cell {
@@ -48,7 +61,7 @@ impl Cell {
     }
 
     pub(super) fn set_hours_of_own(&mut self, hours: Option<Hours>) {
-        self.sleepers.own = hours;
+        (self.sleepers.own, self.station.may_sleep) = (hours, hours.is_some());
     }
 
     /// Call it before time moves on to `now`.
@@ -58,37 +71,37 @@ impl Cell {
         }
     }
 
+    fn keeps_hours(&self) -> bool {
+        self.sleepers.own.is_some() || !self.sleepers.others.is_empty() || self.casting_turns.is_some()
+    }
+
     pub(super) fn draw_lot(&mut self) {
-        if self.sleepers.own.is_some() || !self.sleepers.others.is_empty() {
-            self.sleepers.lot = self.station.dice.random();
+        if self.keeps_hours() {
+            self.lot = self.station.dice.random();
         }
     }
 
-    /// Tells both sides when each peer next listens.
+    /// Tells both sides when each peer next listens, and is not drowned by casts.
     pub(super) fn keep_hours(&mut self) {
-        let mut others = std::mem::take(&mut self.sleepers.others);
-        others.retain(|peer, hours| {
-            let listens_at = self.vigil(*peer).map(|vigil| self.listens_at(hours, vigil));
-            self.vigil_mut(*peer).into_iter().zip(listens_at).for_each(|(vigil, at)| vigil.listens_at = at);
-            listens_at.is_some() || !hours.is_forgotten(self.station.now)
-        });
-        self.sleepers.others = others;
+        let (casting_turn, sleepers, station) = (self.next_casting_turn(), &self.sleepers, &self.station);
+        if self.keeps_hours() {
+            let parents = self.children.iter_mut().map(|(node, child)| (*node, &mut child.vigil));
+            for (peer, vigil) in parents.chain(self.parent.vigils_mut()) {
+                vigil.listens_at = sleepers.listens_at(peer, vigil, self.lot, station);
+                let normal = &mut vigil.listens_at[Lane::Normal as usize];
+                *normal = casting_turn.filter(|(caster, _)| *caster == peer).map_or(*normal, |(_, at)| at.max(*normal));
+            }
+        }
     }
 
-    /// By lane. While the peer is awake, that is early in its waking.
-    fn listens_at(&self, hours: &Hours, vigil: &Vigil) -> [Instant; 2] {
-        let (now, window) = (self.station.now, hours.window);
-        let at = reach(Some(hours), now, now, vigil.asked_at());
-        let stay = self.sleepers.own.iter().fold(hours.least_stay(at), |stay, own| stay.min(own.least_stay(at)));
-        let rush = self.station.timing.frame().mul_f32(RUSH_FRAMES * self.sleepers.lot).min(window / 2);
-        let delays = [window.mul_f32(HEAD_START) + rush / 2, stay.saturating_sub(window).mul_f32(GATHERING) + rush];
-        delays.map(|delay| Instant::ZERO + (at + delay - Instant::ZERO).saturating_sub(hours.phase(at)))
+    pub(super) fn forget_sleepers(&mut self) {
+        self.sleepers.others.retain(|peer, _| self.neighbours.all.contains_key(peer));
     }
 
     /// A beacon that is due `at` that time waits until this node's neighbours are awake.
     pub(super) fn hold_beacon(&self, at: Instant) -> Instant {
         let own = self.sleepers.own.filter(|_| at < NEVER);
-        own.map_or(at, |hours| hours.beacon_at(at, self.station.now, self.sleepers.lot))
+        own.map_or(at, |hours| hours.beacon_at(at, self.station.now, self.lot / 2.0))
     }
 
     /// How late that can make one.

@@ -58,10 +58,6 @@ impl Hours {
         self.sleeps_at(now) < now + self.transit() * 5 / 2
     }
 
-    pub fn is_forgotten(&self, now: Instant) -> bool {
-        now - self.heard_at >= super::FORGOTTEN_AFTER
-    }
-
     pub fn least_stay(&self, at: Instant) -> Duration {
         let wakings = (at - self.stay_at + self.phase(self.stay_at)).as_millis() / self.period.as_millis();
         self.window.max(self.stay.mul_f32(STAY_KEPT.powi(wakings.min(1000) as i32)))

@@ -305,8 +305,15 @@ impl Rota {
         let needed = self.met.values().map(|it| *it * WINDOW_ROUND_TRIPS).fold(self.least_window, Duration::max);
         sleeper.hours.window = needed.max(sleeper.hours.window * 15 / 16).min(sleeper.hours.period);
         sleeper.plan_waking(now, distance, self.height, source.lacks_second_disk());
-        let at = now + sleeper.hours.window.mul_f32(self.dice.random_range(0.3..0.7));
-        self.bugles.iter_mut().for_each(|bugle| bugle.sound_if_idle(at, Duration::ZERO));
+        let (window, part) = (sleeper.hours.window, self.dice.random_range(0.3..0.7));
+        for bugle in &mut self.bugles {
+            match bugle.rivals {
+                // Rounds leave the start of a window to reveilles.
+                Some(_) => bugle
+                    .sound_if_idle(now + window.mul_f32((part - 0.25) / 2.0), LONGEST_QUIET * self.has_route.into()),
+                None => bugle.sound_if_idle(now + window.mul_f32(part), Duration::ZERO),
+            }
+        }
         if std::mem::take(&mut self.is_unsettled) {
             self.summon_near(now);
         }
@@ -328,7 +335,8 @@ impl Rota {
     /// The sleepers that are met, and whose windows do not yet fall with this node's.
     fn laggards(&self, now: Instant) -> impl Iterator<Item = NodeId> {
         let lags = move |hours: Hours| {
-            self.lead_us - hours.lead_us > (hours.window / 2).as_micros() as i64 && !hours.is_forgotten(now)
+            self.lead_us - hours.lead_us > (hours.window / 2).as_micros() as i64
+                && now - hours.heard_at < FORGOTTEN_AFTER
         };
         self.met.keys().copied().filter(move |&peer| self.hours_of(peer).is_some_and(lags))
     }

@@ -78,6 +78,7 @@ impl Cell {
                     || self.children.contains_key(node)
                     || self.parent.is_joining(*node)
             });
+            self.forget_sleepers();
         }
     }
 

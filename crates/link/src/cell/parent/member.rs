@@ -134,22 +134,26 @@ impl Member {
 
     /// By lane, from when it has had a claim.
     pub fn due(&self) -> [Instant; 2] {
-        self.due_if(self.vigil.listens_at)
-    }
-
-    /// The same, if it listens from these times.
-    pub fn due_if(&self, listens_at: [Instant; 2]) -> [Instant; 2] {
-        let mut due = [NEVER; 2];
-        if let Some(meeting) = self.sound_meeting() {
-            due = Lane::ALL.map(|lane| meeting.due(lane).max(self.rests_until));
-            due[Lane::Normal as usize] = due[Lane::Normal as usize].min(self.probe_at());
-            due = std::array::from_fn(|lane| due[lane].max(listens_at[lane]));
-        }
+        let (own, listens_at) = (self.own_due(), self.vigil.listens_at);
+        let mut due = std::array::from_fn(|lane| own[lane].max(listens_at[lane]));
         let owed = self.owed.map(|owed| (owed.since, owed.rank));
         // A sleeper listens for the turn that it has asked for.
         let from = self.rests_until.max(if self.is_listening() { Instant::ZERO } else { listens_at[0] });
         for (at, rank) in owed.into_iter().chain(self.asked.map(|asked| (asked.due.max(from), asked.rank))) {
             due[rank.lane() as usize] = due[rank.lane() as usize].min(at);
+        }
+        due
+    }
+
+    /// By lane, from when the parent has had something for it that it does not wait for.
+    pub fn own_due(&self) -> [Instant; 2] {
+        let mut due = [NEVER; 2];
+        if let Some(meeting) = self.sound_meeting() {
+            due = Lane::ALL.map(|lane| meeting.due(lane).max(self.rests_until));
+            due[Lane::Normal as usize] = due[Lane::Normal as usize].min(self.probe_at());
+        }
+        if let Some(asked) = self.asked.filter(|_| !self.is_listening()) {
+            due[asked.rank.lane() as usize] = due[asked.rank.lane() as usize].min(asked.due.max(self.rests_until));
         }
         due
     }

@@ -95,6 +95,10 @@ impl Parent {
         self.member_mut(node).filter(|member| member.is_seated()).map(|member| &mut member.vigil)
     }
 
+    pub fn vigils_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Vigil)> {
+        self.members.iter_mut().map(|member| (member.node, &mut member.vigil))
+    }
+
     /// The seated who have missed their last turn.
     pub fn failing(&self) -> impl Iterator<Item = (NodeId, &Vigil)> {
         let failing = self.members.iter().filter(|member| member.vigil.failures > 0 && member.is_seated());
@@ -109,7 +113,7 @@ impl Parent {
     /// For each of the seated, by lane, from when there has been something to tell it, whether or not it listens.
     pub fn wants_at(&self) -> impl Iterator<Item = (NodeId, [Instant; 2], &Vigil)> {
         let seated = self.members.iter().filter(|member| member.is_seated());
-        seated.map(|member| (member.node, member.due_if([Instant::ZERO; 2]), &member.vigil))
+        seated.map(|member| (member.node, member.own_due(), &member.vigil))
     }
 
     pub fn wake(&mut self, node: NodeId, lane: Lane, by: Instant) {
