@@ -36,6 +36,7 @@ impl Cell {
         let is_for_me = head.to == self.station.handle;
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
+            self.speaker = self.sleepers.with_handle(head.from);
             return self.overhear(head.to, head.hold);
         };
         let peer = arrival.from;
@@ -69,12 +70,12 @@ impl Cell {
 
     fn hear_join(&mut self, from: SocketAddr, join: &Join) -> Option<()> {
         let (now, me, node) = (self.station.now, self.station.own.party, join.from.node);
+        self.speaker = Some(node);
         if join.to != me.node {
             self.overhear(self.station.handle_of(join.to), join.hold);
             return None;
         }
         self.neighbours.admit(me, (join.from, join.role), from, self.assumed_interval(), now)?;
-        self.speaker = Some(node);
         if self.neighbours.is_better_elsewhere(node) {
             self.turned_away = Some(node);
             return None;

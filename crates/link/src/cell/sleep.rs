@@ -3,7 +3,7 @@
 //! Nothing is begun with a sleeper outside its hours. What has begun is seen through: a node that has spoken listens for
 //! the answer and for the turn that it has asked for, and its parent stays awake until it has given both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
@@ -11,6 +11,7 @@ use embermesh_hop::floor::Ticket;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::vigil::Vigil;
+use embermesh_hop::wire::Handle;
 use rand::Rng;
 
 use super::Cell;
@@ -32,10 +33,17 @@ const LEAST_WINDOW: u32 = 3;
 pub struct Sleepers {
     own: Option<Hours>,
     others: BTreeMap<NodeId, Hours>,
+    handles: BTreeSet<(Handle, NodeId)>,
     reveille: Option<Ticket>,
 }
 
 impl Sleepers {
+    /// The one that an overheard frame is from, unless two have that handle.
+    pub fn with_handle(&self, handle: Handle) -> Option<NodeId> {
+        let mut nodes = self.handles.range((handle, NodeId(0))..=(handle, NodeId(u32::MAX)));
+        nodes.next().filter(|_| nodes.next().is_none()).map(|(_, node)| *node)
+    }
+
     /// By lane. While both ends are awake, that is early in their waking.
     fn listens_at(&self, peer: NodeId, vigil: &Vigil, lot: f32, station: &Station) -> [Instant; 2] {
         let theirs = self.others.get(&peer);
@@ -52,7 +60,10 @@ impl Sleepers {
 impl Cell {
     pub(super) fn set_hours_of(&mut self, peer: NodeId, hours: Option<Hours>) {
         match hours {
-            Some(hours) => _ = self.sleepers.others.insert(peer, hours),
+            Some(hours) => {
+                let is_new = self.sleepers.others.insert(peer, hours).is_none();
+                self.sleepers.handles.extend(is_new.then(|| (self.station.handle_of(peer), peer)));
+            }
             None if self.sleepers.others.remove(&peer).is_some() => {
                 self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.listens_at = [Instant::ZERO; 2]);
             }
@@ -96,6 +107,7 @@ impl Cell {
 
     pub(super) fn forget_sleepers(&mut self) {
         self.sleepers.others.retain(|peer, _| self.neighbours.all.contains_key(peer));
+        self.sleepers.handles.retain(|(_, peer)| self.sleepers.others.contains_key(peer));
     }
 
     /// A beacon that is due `at` that time waits until this node's neighbours are awake.
