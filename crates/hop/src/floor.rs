@@ -32,6 +32,8 @@ pub struct Floor {
     shut: Range<Instant>,
     /// When all that has been sent and heard will have had its rest.
     eased_at: Instant,
+    /// Until then somebody has it. After that it is only resting.
+    held_until: Instant,
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
     counted_at: Instant,
@@ -46,6 +48,7 @@ impl Floor {
             open_from: now,
             shut: now..now,
             eased_at: now,
+            held_until: now,
             taken: Duration::ZERO,
             counted_at: now,
             contended_until: now,
@@ -64,6 +67,17 @@ impl Floor {
 
     /// Takes the floor for somebody. Slots are then counted from `until`, so that all who heard of it agree on them.
     pub fn reserve(&mut self, now: Instant, until: Instant) {
+        self.held_until = self.held_until.max(until);
+        self.close(now, until);
+    }
+
+    /// Whether somebody has it, or is about to. Otherwise an answer may go, though it is not open.
+    pub fn is_held(&self, now: Instant) -> bool {
+        now < self.held_until || self.shut.contains(&now)
+    }
+
+    /// Lets nothing but an answer begin before `until`.
+    pub fn close(&mut self, now: Instant, until: Instant) {
         if until > now.max(self.open_from) {
             self.count(now, until - now.max(self.open_from));
             (self.clock, self.open_from) = (self.slot * self.next_slot(now), until);
@@ -74,6 +88,7 @@ impl Floor {
     pub fn amend(&mut self, now: Instant, until: Instant) {
         self.reserve(now, until);
         self.open_from = self.open_from.min(until.max(now));
+        self.held_until = self.held_until.min(self.open_from);
     }
 
     pub fn expect_call(&mut self, now: Instant, during: Range<Instant>) {
@@ -119,7 +134,7 @@ impl Floor {
     pub fn rest(&mut self, now: Instant, began: Instant, span: Duration) {
         // Datagrams that were held up arrive in a bunch, and must not run up a long rest.
         self.eased_at = self.eased_at.clamp(began, now + LONGEST_REST) + span;
-        self.reserve(now, now + (self.eased_at - now).saturating_sub(BURST));
+        self.close(now, now + (self.eased_at - now).saturating_sub(BURST));
     }
 
     /// The thousandths of the time for which it has lately been taken.

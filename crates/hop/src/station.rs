@@ -14,7 +14,6 @@ use crate::wire::{CALL, Handle, Hold, JOIN};
 
 const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
 const LONGEST_LAG: Duration = Duration::from_secs(2);
-const LAG_REMEMBERED: Duration = Duration::from_secs(120);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
 
@@ -37,7 +36,7 @@ pub struct Station {
     pub may_sleep: bool,
     /// Its radio may have been off until then, so a call that it has missed says nothing of the link.
     pub listens_since: Instant,
-    lag_changed_at: Instant,
+    lag_raised_at: Instant,
     /// For waits, and nothing secret.
     pub dice: ChaCha8Rng,
 }
@@ -57,7 +56,7 @@ impl Station {
             sending_until: now,
             may_sleep: false,
             listens_since: now,
-            lag_changed_at: now,
+            lag_raised_at: now,
             rival_heard_at: None,
             dice: ChaCha8Rng::from_rng(&mut own.dice),
             own,
@@ -83,14 +82,18 @@ impl Station {
         };
     }
 
-    /// Says whether an answer has come after it was given up. No data sheet gives the modems' delay, so that is how it shows.
-    pub fn handle_answer(&mut self, is_late: bool) {
-        let (lag, since) = (self.timing.lag, self.now - self.lag_changed_at);
-        if is_late && since > lag && !self.is_amid_rivals() {
-            (self.timing.lag, self.lag_changed_at) = ((lag * 3 / 2).min(LONGEST_LAG), self.now);
-        } else if !is_late && since > LAG_REMEMBERED {
-            (self.timing.lag, self.lag_changed_at) = ((lag * 3 / 4).max(LAG), self.now);
+    /// An answer has come after it was given up. No data sheet gives the modems' delay, so that is how it shows.
+    pub fn handle_late_answer(&mut self) {
+        let lag = self.timing.lag;
+        if self.now - self.lag_raised_at > lag {
+            (self.timing.lag, self.lag_raised_at) = ((lag * 3 / 2).min(LONGEST_LAG), self.now);
         }
+    }
+
+    /// The answer to a first try has taken this long, airtime apart. Most late answers have only waited for the floor, and any
+    /// prompt one shows that the modems are not to blame.
+    pub fn handle_round_trip(&mut self, time: Duration) {
+        self.timing.lag = (time * 9 / 8).clamp(LAG, self.timing.lag);
     }
 
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.

@@ -31,6 +31,10 @@ impl Outbound for Tap<'_> {
         self.source.banner()
     }
 
+    fn is_worth_a_meeting(&self, peer: NodeId, banner: &[u8]) -> bool {
+        self.source.is_worth_a_meeting(peer, banner)
+    }
+
     fn lacks_second_disk(&mut self) -> bool {
         self.source.lacks_second_disk()
     }

@@ -41,8 +41,14 @@ impl Child {
         if was_waiting && !self.asking.is_waiting() && !self.asking.has_failed() {
             station.handle_outcome(true);
         }
-        if (was_waiting || had_failed) && !self.asking.is_waiting() && !self.asking.has_failed() && !call.terms.books {
-            station.handle_answer(!was_waiting);
+        if !self.asking.is_waiting() && !self.asking.has_failed() {
+            match (was_waiting, had_failed) {
+                (true, false) => {
+                    station.handle_round_trip((now - self.left_at).saturating_sub(station.timing.airtime(bytes)))
+                }
+                (false, true) if !call.terms.books => station.handle_late_answer(),
+                _ => {}
+            }
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
             let round_ends = now + call.round(&station.timing);
@@ -87,7 +93,9 @@ impl Child {
         let now = station.now;
         let opened = match (&entry.answer, &mut self.meeting) {
             (Answer::Long(parcel), Some(meeting)) => meeting.open(parcel, 0, now),
-            (&Answer::Short { tag, ditto }, Some(meeting)) if self.wary_until <= now && meeting.has_flights() => {
+            (&Answer::Short { tag, ditto }, Some(meeting))
+                if self.wary_until <= now && !self.has_repeated && meeting.has_flights() =>
+            {
                 let opened = meeting.open_short(tag, ditto, now);
                 self.wary_until = if opened.is_none() { now + WARY_FOR } else { self.wary_until };
                 opened
@@ -104,6 +112,7 @@ impl Child {
                 self.vigil.handle_answer(now);
                 self.promised = self.asking.handle_answer().unwrap_or(self.promised);
                 (self.joining, self.disowned) = (None, 0);
+                self.has_repeated &= self.meeting.as_ref().is_some_and(|it| it.has_flights());
             }
             Some(Err(_)) => events.push(Event::Over),
             None => {}

@@ -81,11 +81,14 @@ pub struct Child {
     /// How long it waited for its last turn.
     waited: Duration,
     asking: Asking,
-    /// Its last frame.
+    /// When its last frame was handed over, and when that had left.
     sent_at: Instant,
+    left_at: Instant,
     sent_name: Option<ShortTag>,
     /// Its last data went without a turn.
     was_bold: bool,
+    /// It has sent data again unasked. A short entry could be for either frame, so it asks for a long one.
+    has_repeated: bool,
     /// How many frames in a row the parent has disowned.
     disowned: u8,
     /// Until then it takes no short entry.
@@ -134,8 +137,10 @@ impl Child {
             asking: Asking::new(terms),
 
             sent_at: station.now,
+            left_at: station.now,
             sent_name: None,
             was_bold: false,
+            has_repeated: false,
             disowned: 0,
             wary_until: Instant::ZERO,
             owes_receipt: false,

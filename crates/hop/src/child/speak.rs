@@ -45,6 +45,7 @@ impl Child {
             self.write_join(opening, station, host)?
         } else {
             // Any answer to those would have come with the turn.
+            self.has_repeated = false;
             self.meeting.as_mut().filter(|_| !turn.is_begun).into_iter().for_each(|it| it.give_up_flights(now));
             let (said, goes_on) = self.write_frame(opening, station, host)?;
             let at = now + timing.airtime(said.0.len());
@@ -59,8 +60,13 @@ impl Child {
 
     /// Unless it `is_bold`, it only knocks.
     pub(super) fn speak_unasked(&mut self, is_bold: bool, station: &mut Station, host: &mut impl Host) -> Option<Said> {
-        // Data goes only while none is in flight, so that a short entry can mean only one frame.
-        let is_bold = is_bold && (self.joining.is_some() || self.meeting.as_ref()?.is_settled());
+        let is_settled = self.joining.is_some() || self.meeting.as_ref()?.is_settled();
+        let repeats = is_bold && !is_settled && self.is_cheap_to_repeat(station);
+        if repeats {
+            self.meeting.as_mut()?.give_up_flights(station.now);
+            self.has_repeated = true;
+        }
+        let is_bold = is_bold && is_settled || repeats;
         let bytes = if is_bold { station.timing.frame_bytes } else { 0 };
         let opening = Opening { bytes, later_bytes: 0, round_ends: None };
         if self.joining.is_some() {
@@ -100,7 +106,7 @@ impl Child {
         let bytes = (1..=4).rev().map(|quarters| bytes * quarters / 4).find(|bytes| affords(lane, *bytes)).unwrap_or(0);
         let lanes = if affords(Lane::Normal, bytes) { 2 } else { 1 };
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
-        let awaits_answer = opening.bytes == 0 && meeting.has_flights();
+        let awaits_answer = opening.bytes == 0 && meeting.has_flights() || self.has_repeated;
         // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
         let is_repeat = opening.bytes == 0 && self.asking.has_failed();
         let left = Lane::ALL
@@ -139,6 +145,7 @@ impl Child {
 
     pub(super) fn note_sent(&mut self, datagram: &[u8], hold: Hold, station: &mut Station) {
         (self.sent_at, self.sent_name) = (station.now, Some(FrameHead::name(datagram)));
+        self.left_at = station.now + station.timing.airtime(datagram.len());
         let awaits_answer = hold > 0 && station.floor.free_at() <= station.now;
         station.send(
             datagram.len(),

@@ -26,6 +26,7 @@ const WIDEST_FOR_EACH: u32 = 4;
 const WIDEST_FOR_A_JOIN: u32 = 2048;
 /// A window below this is tripled at each failure, and any other is doubled.
 const NARROW: u32 = 16;
+const MOST_REPEATS: u8 = 3;
 
 pub struct Asking {
     ticket: Option<(Ticket, Rank)>,
@@ -100,16 +101,31 @@ impl Child {
         if now < at {
             return Step::WaitUntil(at);
         }
-        // A knock is cheaper to lose. Until it has a beat to book, all of its crowd may read in the same second.
-        let may_be_in_step = self.terms.books && self.forecast.is_new() && self.may_book(station);
-        let is_bold = self.asking.failed.is_none()
-            && self.wish.is_none()
-            && (rank == Rank::Urgent || !station.floor.is_contended(now) && !may_be_in_step);
+        let is_bold = self.is_bold(rank, station);
         let Some((datagram, need)) = self.speak_unasked(is_bold, station, host) else {
             return Step::WaitUntil(NEVER);
         };
         self.asking.asked = Some((now + timing.airtime(datagram.len()) + timing.guard(), need));
         Step::Sent(datagram)
+    }
+
+    /// Whether its next try is to carry data. A knock is cheaper to lose, but needs a turn after it.
+    fn is_bold(&self, rank: Rank, station: &Station) -> bool {
+        // Until it has a beat to book, all of its crowd may read in the same second.
+        let may_be_in_step = self.terms.books && self.forecast.is_new() && self.may_book(station);
+        let is_calm = !station.floor.is_contended(station.now) && !may_be_in_step;
+        let is_first = !self.asking.has_failed() && (rank == Rank::Urgent || is_calm);
+        self.wish.is_none() && (is_first || self.is_cheap_to_repeat(station))
+    }
+
+    /// Whether all that it has to send takes no longer than a knock, its answer and a bare frame would.
+    pub(super) fn is_cheap_to_repeat(&self, station: &Station) -> bool {
+        let Some(meeting) = self.meeting.as_ref().filter(|_| self.joining.is_none()) else { return false };
+        let bytes: usize = Lane::ALL.into_iter().map(|lane| meeting.waiting(lane) + meeting.in_flight(lane)).sum();
+        // A crowd's open slots hold only knocks, and on a faint link only those may pass.
+        !self.terms.books
+            && self.vigil.failures <= MOST_REPEATS
+            && station.timing.airtime(KNOCK_BYTES + bytes) <= 3 * station.timing.airtime(KNOCK_BYTES)
     }
 
     /// A call has no word for it, though the parent would have had its datagram by then.

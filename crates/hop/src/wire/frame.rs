@@ -115,7 +115,7 @@ impl Need {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Note {
     pub need: Option<Need>,
-    /// In a turn, another frame follows. In a knock, an earlier frame awaits its acknowledgement.
+    /// In a turn, another frame follows. Outside one, an earlier frame awaits its acknowledgement.
     pub goes_on: bool,
     /// A wrong short tag has come lately, so it takes only long entries.
     pub is_wary: bool,

@@ -50,6 +50,7 @@ mod records;
 mod reports;
 mod restores;
 mod rounds;
+mod rounds_in_trees;
 mod saving_power;
 mod served;
 mod shuffled_retries;

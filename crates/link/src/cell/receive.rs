@@ -1,7 +1,6 @@
 //! One datagram in.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use embermesh_bundle::{NodeId, Role, Wire};
 use embermesh_hop::child::{self, Child};
@@ -37,6 +36,7 @@ impl Cell {
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
             self.speaker = self.sleepers.with_handle(head.from);
+            self.hear_sign_of_life(head.from);
             return self.overhear(head.to, head.hold);
         };
         let peer = arrival.from;
@@ -48,6 +48,14 @@ impl Cell {
         }
         arrival.records.into_iter().for_each(|(lane, bytes)| self.deliver(peer, lane, bytes));
         arrival.ends.then(|| self.end_meeting(peer));
+    }
+
+    /// A relay that is too busy to answer is not dead, though only its frames to others show that.
+    fn hear_sign_of_life(&mut self, from: Handle) {
+        let parents = self.children.values_mut().filter(|child| child.parents_handle() == from);
+        let failing = parents.map(|child| &mut child.vigil).filter(|vigil| vigil.failures > 0);
+        failing.for_each(|vigil| vigil.hear(self.station.now));
+        self.parent.hear_sign_of_life(from, self.station.now);
     }
 
     /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
@@ -134,11 +142,11 @@ impl Cell {
         let (caller, gap) = (self.station.handle_of(call.from.node), call.terms.gap.get());
         let is_expected =
             self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;
-        if gap > 0 && (is_expected || self.children.contains_key(&call.from.node)) {
+        // The next call of a parent that takes no bookings contends like any other.
+        if gap > 0 && call.terms.books && (is_expected || self.children.contains_key(&call.from.node)) {
             let from = ends_at + timing.slot() * gap;
             // If that call is missed, its round is too, and will be about as long as this one.
-            let round =
-                if call.terms.books { (ends_at - now).max(call.terms.pace().min(ROUND)) } else { Duration::ZERO };
+            let round = (ends_at - now).max(call.terms.pace().min(ROUND));
             self.station.floor.expect_call(now, from..from + timing.longest_call() + round);
             self.expected = Some(call.from.node);
         } else if self.expected.take_if(|it| *it == call.from.node).is_some() {

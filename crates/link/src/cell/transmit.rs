@@ -63,6 +63,7 @@ impl Cell {
         if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
             return Some(call);
         }
+        self.parent.leave_room_for_answer(&mut self.station);
         for (&parent, child) in &mut self.children {
             if lender != Some(parent) {
                 child.set_wish(None);
@@ -184,6 +185,9 @@ impl Cell {
         let depth = if self.station.role == Role::Post { 0 } else { hops.unwrap_or(CUT_OFF) };
         let former = std::mem::replace(&mut self.depth, depth);
         self.neighbours.has_changed |= depth != former;
+        if depth == CUT_OFF && former != CUT_OFF {
+            self.neighbours.doubt_routes(former, &self.station);
+        }
         if (depth == CUT_OFF) != (former == CUT_OFF) {
             match self.crowd() {
                 crowd if crowd > FEW && depth != CUT_OFF && self.station.role == Role::Sensor => {

@@ -212,6 +212,10 @@ impl Outbound for Core {
         self.relay.banner(&mut self.common)
     }
 
+    fn is_worth_a_meeting(&self, peer: NodeId, banner: &[u8]) -> bool {
+        crate::relay::is_worth_a_meeting(&self.common, peer, banner)
+    }
+
     fn lacks_second_disk(&mut self) -> bool {
         self.relay.lacks_second_disk(&self.common)
     }

@@ -131,6 +131,15 @@ impl Ties {
     }
 }
 
+/// Whether a neighbour leads to something other than the nearest post: to a post that is out of reach, or to what a message waits for.
+pub fn is_worth_a_meeting(common: &Common, peer: NodeId, banner: &[u8]) -> bool {
+    let banner: Banner = embermesh_bundle::Reader::new(banner).get().unwrap_or_default();
+    let is_awaited = |to| common.flows.range(flows_to(to)).any(|(_, flow)| !flow.active().is_empty());
+    let is_needed =
+        |post| common.router.route(post).is_none() || is_awaited(post) && common.router.nearest_post() != Some(post);
+    is_awaited(peer) || banner.posts.iter().any(|&(post, _)| post != common.me && is_needed(post))
+}
+
 fn own_rank(common: &Common) -> Rank {
     Rank { role: common.role, is_followed: common.neighbours.len() > company::FOLLOWING, node: common.me }
 }

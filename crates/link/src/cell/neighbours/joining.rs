@@ -14,7 +14,6 @@ use super::Neighbour;
 use crate::Outbound;
 use crate::cell::Cell;
 use crate::engine::Elsewhere;
-use crate::ip::FEW;
 
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
@@ -31,12 +30,12 @@ impl Cell {
         }
         let met = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
         let depth = met.map(Neighbour::depth_offered).fold(self.depth, Depth::min);
-        let is_contended = self.station.floor.was_contended(now);
         let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
-        // On a busy channel, a meeting that brings no better route would hold up those that do.
-        // In a crowd, the caller's wish for a second disk outlasts the need. Such a meeting would cost air for ever after.
-        let banner = (depth != CUT_OFF && self.crowd() > FEW && !source.lacks_second_disk()).then(|| source.banner());
-        let is_needless = |it: &Neighbour| banner.as_ref().is_some_and(|own| it.depth == CUT_OFF || it.banner == *own);
+        // A meeting costs air for ever after, since each piece of news crosses it. So with a route, one that brings no better route
+        // is made only for a second disk, or for another destination. On a busy channel even those would hold up the others.
+        let is_contended = self.station.floor.was_contended(now);
+        let is_content = depth != CUT_OFF && !source.lacks_second_disk();
+        let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
         let can_wait = |it: &Neighbour| {
             (is_contended || is_needless(it)) && it.depth_offered() >= depth && it.role == Role::Sensor
         };

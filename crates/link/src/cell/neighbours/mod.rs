@@ -30,6 +30,8 @@ use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 /// One of the last few calls is a repeat for this long. A count may be forged or replayed, so it shuts out no more.
 const REPEATS_WITHIN: Duration = Duration::from_secs(3);
+/// The news that a route is lost goes round within this time and so many frames.
+const NEWS_WITHIN: (Duration, u32) = (Duration::from_secs(5), 40);
 
 pub struct Neighbour {
     pub party: Party,
@@ -77,6 +79,8 @@ pub struct Neighbours {
     pub has_news: bool,
     /// Something has changed that may give a use for a join.
     pub has_changed: bool,
+    /// The depth of the last route that was lost, and until when only a lesser one is believed.
+    lost: (Depth, Instant),
 }
 
 impl Neighbours {
@@ -147,7 +151,8 @@ impl Neighbours {
                 step => neighbour.reception.count(step as u32 - 1, bytes),
             }
         }
-        (neighbour.counter, neighbour.depth, neighbour.terms) = (Some((call.counter, now)), call.depth, call.terms);
+        let depth = if now < self.lost.1 && call.depth > self.lost.0 { CUT_OFF } else { call.depth };
+        (neighbour.counter, neighbour.depth, neighbour.terms) = (Some((call.counter, now)), depth, call.terms);
         self.has_changed |= neighbour.depth_offered() != offered;
         if let Some(beacon) = call.beacon.as_ref().filter(|beacon| beacon.banner.len() <= MAX_BANNER_BYTES) {
             self.has_news |= neighbour.beaconed_at.replace(now).is_none() || neighbour.banner != beacon.banner;
@@ -171,6 +176,12 @@ impl Neighbours {
     pub fn certificate<'a>(&'a self, node: NodeId, identity: &'a Identity) -> Option<&'a Certificate> {
         let shown = self.all.get(&node).and_then(|neighbour| neighbour.certificate.as_deref());
         shown.or_else(|| identity.credentials.known(node)).filter(|certificate| !identity.has_banned(certificate))
+    }
+
+    /// This node has lost its route. Its neighbours' have likely gone the same way, and those that have not will answer its beacon.
+    pub fn doubt_routes(&mut self, former: Depth, station: &Station) {
+        self.all.values_mut().filter(|it| it.role == Role::Sensor).for_each(|it| it.depth = CUT_OFF);
+        self.lost = (former, station.now + NEWS_WITHIN.0 + station.timing.frame() * NEWS_WITHIN.1);
     }
 
     pub fn is_better_elsewhere(&self, node: NodeId) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Role, Wire};
+use embermesh_bundle::Wire;
 use embermesh_hop::child::Step;
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
@@ -10,7 +10,7 @@ use embermesh_hop::timing::{LAG, PAUSE, SYNC, steps_in};
 use embermesh_hop::wire::{Answer, Beacon, Call, Depth, Level, Seat, Terms};
 
 use super::due::LEAST_CALL_BYTES;
-use super::pace::{CROWD, Pace, ROUND};
+use super::pace::{CROWD, Pace};
 use super::schedule::{Claim, Room, rest, schedule};
 use super::{Parent, Round};
 use crate::duty::Duty;
@@ -40,8 +40,7 @@ impl Parent {
     /// Call it once [`Self::call_at`] has come. There may turn out to be nothing to say.
     pub fn call(&mut self, heading: Heading, duty: &Duty, station: &mut Station, source: &mut dyn Outbound) -> Step {
         let (now, timing, crowd) = (station.now, station.timing, self.crowd());
-        let is_relay_in_rush = crowd > 0 && station.role == Role::Sensor && station.floor.is_contended(now);
-        let books = crowd >= CROWD || is_relay_in_rush || heading.lent.is_some();
+        let books = crowd >= CROWD || heading.lent.is_some();
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
         let lanes = &Lane::ALL[..if affordable[Lane::Normal as usize] >= LEAST_CALL_BYTES { 2 } else { 1 }];
@@ -68,7 +67,7 @@ impl Parent {
         let call_bytes = timing.frame_bytes.min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
-        let pause = Pace::pause(crowd, duty, now, &timing).max(if is_relay_in_rush { ROUND } else { Duration::ZERO });
+        let pause = Pace::pause(crowd, duty, now, &timing);
         let mut room = Room {
             call_bytes: call_bytes.unwrap_or(0),
             round: self.pace.longest_round(is_urgent, pause, guard, &timing),

@@ -12,6 +12,7 @@ use embermesh_hop::wire::{CERTIFICATE_BYTES, FRAME_OVERHEAD, KNOCK_BYTES, PLAIN_
 
 use super::Parent;
 use super::member::Member;
+use super::pace::CROWD;
 use crate::Lane;
 use crate::duty::Duty;
 
@@ -26,8 +27,12 @@ impl Parent {
     /// Reckons up a round that has ended. Returns when one that is going on will have.
     pub fn close_round(&mut self, station: &mut Station) -> Option<Instant> {
         if let Some(round) = self.round.take_if(|round| round.ends_at <= station.now) {
-            let heard =
-                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(station)).count();
+            let is_in_crowd = self.crowd() >= CROWD;
+            let heard = round
+                .seats
+                .iter()
+                .filter(|seat| self.members[usize::from(**seat)].close_round(is_in_crowd, station))
+                .count();
             if !round.seats.is_empty() && !round.is_lent {
                 station.handle_outcome(2 * heard >= round.seats.len());
             }
@@ -52,11 +57,15 @@ impl Parent {
             return at;
         }
         let is_for_work = work_at <= now;
+        // An answer at once has had room left for it.
+        let is_free =
+            if self.crowd() < CROWD { !station.floor.is_held(now) } else { station.floor.settled_at() <= now };
+        if is_for_work && self.pace.is_answering(now) && is_free {
+            return now;
+        }
         let has_waited = now < station.floor.free_at();
         let window = match station.role {
             _ if !is_for_work => window.max(station.strain),
-            // An answer at once has had room left for it.
-            _ if !has_waited && self.pace.is_answering(now) => 0,
             Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
             _ => station.strain / 16,
         };
@@ -64,6 +73,13 @@ impl Parent {
         let at = station.contend(&mut ticket, window);
         self.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, is_for_work));
         if is_for_work { at } else { at.min(work_at) }
+    }
+
+    /// Keeps this node from passing on what has just come before it has answered. Those who heard that have left room only for the answer.
+    pub fn leave_room_for_answer(&self, station: &mut Station) {
+        if self.pace.is_answering(station.now) {
+            station.floor.close(station.now, self.pace.synced_at + Duration::from_micros(1));
+        }
     }
 
     /// The round that it would hold next, if its turn comes so `late` after the time that it asks for.

@@ -46,10 +46,16 @@ impl Parent {
         for (_, seat) in Vec::from_iter(self.handles.range((head.from, 0)..=(head.from, Seat::MAX)).copied()) {
             let member = &mut self.members[usize::from(seat)];
             is_repeat |= member.last_name == name;
+            let is_first_try = member.vigil.failures == 0;
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
-            if head.is_in_turn {
-                station.handle_answer(arrival.is_late);
+            if head.is_in_turn && arrival.is_late {
+                station.handle_late_answer();
+            } else if let Some(round) = self.round.as_ref().filter(|round| !round.is_timed && !round.is_lent)
+                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX)
+            {
+                let allowed = station.timing.lag + station.timing.guard();
+                station.handle_round_trip(station.end_of(head.hold) + allowed - round.ends_at);
             }
             let given =
                 member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);
@@ -104,8 +110,8 @@ impl Parent {
             bytes,
             is_lent: false,
         });
-        if join.is_in_turn {
-            station.handle_answer(member.given.is_none());
+        if join.is_in_turn && member.given.is_none() {
+            station.handle_late_answer();
         }
         member.owed = (!join.is_in_turn).then_some(Owed { since: now, rank: Rank::Normal, reply: Reply::Heard });
         (member.jitter, member.given, member.rests_until) =

@@ -116,6 +116,13 @@ impl Parent {
         seated.map(|member| (member.node, member.own_due(), &member.vigil))
     }
 
+    pub fn hear_sign_of_life(&mut self, from: Handle, now: Instant) {
+        for (_, seat) in self.handles.range((from, 0)..=(from, Seat::MAX)) {
+            let vigil = &mut self.members[usize::from(*seat)].vigil;
+            (vigil.failures > 0).then(|| vigil.hear(now));
+        }
+    }
+
     pub fn wake(&mut self, node: NodeId, lane: Lane, by: Instant) {
         if let Some(meeting) = self.member_mut(node).and_then(|member| member.meeting.as_mut()) {
             meeting.wake(lane, by);

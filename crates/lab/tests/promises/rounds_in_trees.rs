@@ -1,0 +1,65 @@
+//! Rounds on LoRa meshes of several hops.
+
+use std::sync::Arc;
+
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::check::Promise;
+use embermesh_lab::sim::{Harness, Mesh, Options};
+use embermesh_lab::{Script, Summary};
+use embermesh_node::{Engine, Tuning};
+use embermesh_workload::{Contact, Radio, Traffic, Workload};
+
+const POST: NodeId = NodeId(1);
+
+/// The first place is the post's. Each sensor sends a reading every 30 s, and hears those within `reach`.
+fn mesh(places: &[(i32, i32)], reach: f64, sending_s: f64) -> Workload {
+    let roles = Vec::from_iter((0..places.len()).map(|index| if index == 0 { Role::Post } else { Role::Sensor }));
+    let (duration_s, nodes) = (sending_s + 600.0, || (1..).map(NodeId).zip(places));
+    let pairs = nodes().flat_map(|one| nodes().map(move |other| (one, other)));
+    let contacts = pairs
+        .filter(|((a, one), (b, other))| a < b && f64::from(one.0 - other.0).hypot((one.1 - other.1).into()) <= reach)
+        .map(|((a, _), (b, _))| Contact { start_s: 0.0, end_s: duration_s, a, b, radio: 0, loss: 0.05 });
+    let traffic = nodes().skip(1).map(|(from, _)| Traffic {
+        at_s: f64::from(from.0 * from.0) * 7.3 % 30.0,
+        from,
+        to: POST,
+        kind: Class::Reading,
+        bytes: 12,
+        lifetime_s: 86_400.0,
+        count: (sending_s / 30.0) as u64,
+        every_s: 30.0,
+        group: None,
+    });
+    let lora = Radio {
+        shared: true,
+        collisions: true,
+        loss_by_length: true,
+        overhead_us: 20_000.0,
+        jitter_ms: 5.0,
+        ..Radio::ideal("field", 5470, 20.0, 240)
+    };
+    let (contacts, traffic) = (contacts.collect(), traffic.collect());
+    Workload { duration_s, radios: vec![lora], contacts, traffic, ..Harness::workload(&roles) }
+}
+
+/// Every message must arrive. Returns the waits of those that are accepted from `from_s` on, the shortest first.
+fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
+    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
+    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() }).unwrap();
+    mesh.run_until(script.workload.duration_s).unwrap();
+    let (record, inside) = mesh.finish().unwrap();
+    let summary = Summary::new(&script, &record, Some(&inside));
+    assert!(summary.verdicts.iter().all(|one| one.kept || one.promise == Promise::Prompt), "{summary}");
+    assert!(summary.lives.iter().all(|life| life.delivered_s.is_finite()), "{summary}");
+    let lives = summary.lives.iter().filter(|life| life.accepted_s >= from_s);
+    let mut waits_s = Vec::from_iter(lives.map(|life| life.delivered_s - life.accepted_s));
+    waits_s.sort_by(f64::total_cmp);
+    waits_s
+}
+
+#[test]
+fn a_road_of_twelve_hops_passes_each_reading_straight_on() {
+    let waits_s = waits_s(mesh(&Vec::from_iter((0..=12).map(|x| (x, 0))), 1.0, 1200.0), 300.0);
+    let (usual_s, longest_s) = (waits_s[waits_s.len() / 2], waits_s[waits_s.len() - 1]);
+    assert!(usual_s < 5.0 && longest_s < 30.0, "readings take {usual_s:.1} s, and up to {longest_s:.1} s");
+}
