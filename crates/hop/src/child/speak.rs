@@ -67,7 +67,10 @@ impl Child {
             self.has_repeated = true;
         }
         let is_bold = is_bold && is_settled || repeats;
-        let bytes = if is_bold { station.timing.frame_bytes } else { 0 };
+        // A backlog would make an alert likelier to be lost, and run it into the next call.
+        let urgent = self.meeting.as_ref().map_or(0, |it| it.waiting(Lane::Urgent));
+        let most = if urgent > 0 && self.terms.books { KNOCK_BYTES + PLACING_BYTES + urgent } else { usize::MAX };
+        let bytes = if is_bold { station.timing.frame_bytes.min(most) } else { 0 };
         let opening = Opening { bytes, later_bytes: 0, round_ends: None };
         if self.joining.is_some() {
             return self.write_join(opening, station, host);

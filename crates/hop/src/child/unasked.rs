@@ -208,8 +208,8 @@ impl Child {
         // Where rounds leave little open time, few need it, and a window as wide as the crowd would last for minutes.
         let [first, longest] = [FIRST_WITHIN, ANY_WITHIN].map(|span| station.floor.slots_within(span, now));
         if rank == Rank::Urgent && self.terms.books && self.terms.gap.get() > 0 && self.asking.has_failed() {
-            // Each gap that it skips costs it a round. One failure is likely a loss, and two are likely a crowd.
-            let doublings = 2 * u32::from(self.vigil.failures.saturating_sub(1).min(8));
+            // Each gap that it skips costs it a round. Two failures may be losses, and more are likely a crowd.
+            let doublings = (2 * u32::from(self.vigil.failures.min(9))).saturating_sub(3);
             return (soon.min(self.terms.gap.get()) << doublings).min(NARROW + crowd / 3).max(station.strain / 4);
         }
         let strain = if rank == Rank::Urgent { station.strain / 4 } else { station.strain };

@@ -27,12 +27,8 @@ impl Parent {
     /// Reckons up a round that has ended. Returns when one that is going on will have.
     pub fn close_round(&mut self, station: &mut Station) -> Option<Instant> {
         if let Some(round) = self.round.take_if(|round| round.ends_at <= station.now) {
-            let is_in_crowd = self.crowd() >= CROWD;
-            let heard = round
-                .seats
-                .iter()
-                .filter(|seat| self.members[usize::from(**seat)].close_round(is_in_crowd, station))
-                .count();
+            let heard =
+                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(station)).count();
             if !round.seats.is_empty() && !round.is_lent {
                 station.handle_outcome(2 * heard >= round.seats.len());
             }

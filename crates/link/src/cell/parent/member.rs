@@ -260,15 +260,15 @@ impl Member {
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
     /// Returns whether something came.
-    pub fn close_round(&mut self, is_in_crowd: bool, station: &mut Station) -> bool {
+    pub fn close_round(&mut self, station: &mut Station) -> bool {
         let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
         let bytes = given.asked.bytes + PLACING_BYTES / 2;
         let bytes = if given.asked.is_lent { bytes } else { bytes.min(station.timing.frame_bytes) };
         self.asked = Some(Asked { bytes, ..given.asked });
         self.vigil.handle_failure(given.at);
         self.back_off(station);
-        // A call with data is likelier to have been lost than its short acknowledgement. But in a crowd it costs no call to ask.
-        let meeting = self.meeting.as_mut().filter(|_| !is_in_crowd && self.vigil.failures <= EAGER_TRIES);
+        // A call with data is likelier to have been lost than its short acknowledgement.
+        let meeting = self.meeting.as_mut().filter(|_| self.vigil.failures <= EAGER_TRIES);
         meeting.into_iter().for_each(|meeting| meeting.give_up_flights(station.now));
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
             self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply: Reply::Long });
