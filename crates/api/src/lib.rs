@@ -105,6 +105,8 @@ pub enum Request {
     ReadTimer(Timer),
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
     WatchInbox(Watch),
+    /// The same, but it shows only alerts and tasks, and takes no longer for what lies between them.
+    WatchUrgent(Watch),
     /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
     ReadBody { id: MessageId, offset: u64, max_bytes: usize },
     /// Acknowledges everything before `from`, and replies `Reports` with what follows.
@@ -175,7 +177,8 @@ pub enum Request {
 impl Request {
     /// Whether its reply may wait for something to read. If its caller leaves, tell the node with [`Self::HangUp`].
     pub fn is_read(&self) -> bool {
-        let of_the_inbox = matches!(self, Self::ReadInbox(_) | Self::ReadInboxAs(..) | Self::WatchInbox(_));
+        let of_the_inbox =
+            matches!(self, Self::ReadInbox(_) | Self::ReadInboxAs(..) | Self::WatchInbox(_) | Self::WatchUrgent(_));
         let of_a_port = matches!(self, Self::Port(_, PortRequest::Receive { .. }));
         of_the_inbox
             || of_a_port

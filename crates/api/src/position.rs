@@ -1,6 +1,7 @@
 //! What an application keeps for its node. It is the only state that outlives a lost disk.
 
 use std::fmt;
+use std::ops::Range;
 use std::str::FromStr;
 
 use embermesh_bundle::{BadName, Epoch, NodeId, text_of, wire_enum, wire_struct};
@@ -22,8 +23,23 @@ pub struct Position {
     pub is_late: bool,
     /// Where its page ended. The application may have the entries up to there in hand, which an old disk cannot know.
     pub page_end: u64,
+    /// It also acknowledges the alerts here, which its page had before their turn.
+    pub alerts: Stretch,
     /// Releases before 0.4.0 gave none.
     pub origin: Option<Origin>,
+}
+
+/// Some consecutive indexes of a log. Unlike a [`Range`], it can be copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stretch {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Stretch {
+    pub fn indexes(self) -> Range<u64> {
+        self.start..self.end
+    }
 }
 
 /// Which log a position is in, and enough of that log's past to know the position once its start has been forgotten.
@@ -85,7 +101,7 @@ impl Position {
         self.place.epoch
     }
 
-    /// Orders the positions of one page.
+    /// Orders the positions of one page of reports.
     pub fn rank(self) -> u64 {
         self.place.index
     }
@@ -98,7 +114,7 @@ impl Position {
 
     /// The furthest place that the application has been handed.
     pub fn reach(self) -> Place {
-        Place { index: self.page_end, ..self.place }
+        Place { index: self.page_end.max(self.alerts.end), ..self.place }
     }
 }
 
@@ -108,6 +124,9 @@ impl fmt::Display for Position {
         write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })?;
         if self.page_end > index {
             write!(f, "of{}", self.page_end)?;
+        }
+        if self.alerts != Stretch::default() {
+            write!(f, "and{}to{}", self.alerts.start, self.alerts.end)?;
         }
         self.origin.iter().try_for_each(|origin| write!(f, ".{origin}"))
     }
@@ -124,10 +143,15 @@ impl FromStr for Position {
             // In its place 0.2.0 had six fields for each of two recent messages. They are no longer read.
             let origin = Origin::parse(rest);
             let (index, is_late) = index.strip_prefix("late").map_or((*index, false), |index| (index, true));
+            let (index, alerts) = index.split_once("and").unwrap_or((index, "0to0"));
+            let (start, end) = alerts.split_once("to")?;
+            let alerts = Some(Stretch { start: start.parse().ok()?, end: end.parse().ok()? });
+            let alerts = alerts.filter(|alerts| alerts.start <= alerts.end)?;
             let (index, page_end) = index.split_once("of").unwrap_or((index, index));
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
-            Some(Self { place, is_late, origin, page_end: page_end.parse().ok().filter(|&end| end >= place.index)? })
+            let page_end = page_end.parse().ok().filter(|&end| end >= place.index)?;
+            Some(Self { place, is_late, page_end, alerts, origin })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -149,8 +173,14 @@ impl TryFrom<String> for Position {
 
 impl Vantage {
     /// Whether `position`, if this start gave it out, acknowledges or has in hand an item that the watcher has yet to see.
+    /// It leaves out the alerts that came before their turn.
     pub fn is_behind(self, position: Position) -> bool {
-        self.epoch == position.start() && self.index < position.reach().index
+        self.epoch == position.start() && self.index < position.page_end
+    }
+
+    /// The same for those alerts.
+    pub fn is_behind_alerts(self, position: Position) -> bool {
+        self.epoch == position.start() && self.index < position.alerts.end
     }
 }
 
@@ -200,16 +230,19 @@ mod tests {
             elder: Epoch::new(6),
             forgotten: 0,
         });
-        let late = Position { place, is_late: true, page_end: 5, origin };
+        let alerts = Stretch::default();
+        let late = Position { place, is_late: true, page_end: 5, alerts, origin };
+        let ahead = Position { alerts: Stretch { start: 70, end: 90 }, ..late };
+        assert_eq!(ahead.to_string().parse().ok(), Some(ahead));
         assert_eq!(late.to_string().parse().ok(), Some(late));
         let text = late.to_string();
         // The start comes first, as the interface says. What precedes the origin is a position of 0.3.0.
         assert_eq!(text, "000000000007.2.late3of5.alert.4.000000000005.000000000006.2.1");
         let cuts = text.match_indices('.').filter_map(|(at, _)| text[..at].parse().ok());
         assert_eq!(cuts.collect::<Vec<Position>>(), [Position { origin: None, ..late }]);
-        let text = Position { place, is_late: false, page_end: 3, origin: None }.to_string();
+        let text = Position { place, is_late: false, page_end: 3, alerts, origin: None }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
-            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3, origin: None }));
+            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3, alerts, origin: None }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

@@ -68,6 +68,12 @@ impl Client {
         Ok(self.0.get::<json::View<json::SeenEntry>>("/v1/inbox/watch", &query).await?.into())
     }
 
+    /// The same, for alerts and tasks alone.
+    pub async fn watch_urgent(&self, watch: Watch) -> Result<View<Sighting>, Error> {
+        let query = json::WatchQuery::from(watch);
+        Ok(self.0.get::<json::View<json::SeenEntry>>("/v1/inbox/watch/urgent", &query).await?.into())
+    }
+
     /// Returns what follows `watch.from`. It acknowledges nothing.
     pub async fn watch_reports(&self, watch: Watch) -> Result<View<Report>, Error> {
         let query = json::WatchQuery::from(watch);
@@ -250,6 +256,7 @@ impl Client {
             }
             Request::ListTasksInTurn { max_entries } => self.tasks_in_turn(max_entries).await.map(Reply::Tasks),
             Request::WatchInbox(watch) => self.watch_inbox(watch).await.map(Reply::InboxView),
+            Request::WatchUrgent(watch) => self.watch_urgent(watch).await.map(Reply::InboxView),
             Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
             Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),
             Request::Cancel(id) => self.cancel(id).await.map(|()| Reply::Done),

@@ -15,6 +15,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// It may show a message twice, and the inbox serves each again in its turn.
 #[derive(Clone, Default, PartialEq)]
 pub struct Lookout {
+    sees_only_urgent: bool,
     vantage: Option<Vantage>,
     is_at_end: bool,
     look_again_at: Option<Instant>,
@@ -22,6 +23,11 @@ pub struct Lookout {
 }
 
 impl Lookout {
+    /// One that is shown only alerts and tasks, and so is not slowed by a backlog.
+    pub fn for_urgent() -> Self {
+        Self { sees_only_urgent: true, ..Self::default() }
+    }
+
     /// Whether the last look reached the end of the inbox.
     pub fn is_at_end(&self) -> bool {
         self.is_at_end
@@ -56,7 +62,8 @@ impl Lookout {
         // From further back, a watch would show what has been acknowledged.
         let is_ahead = |vantage: &Vantage| position.having_seen(*vantage).is_some_and(|seen| seen != position);
         let from = self.vantage.filter(is_ahead).filter(|_| !begins_again);
-        let watch = |max_entries, wait| node(Request::WatchInbox(Watch { from, max_entries, wait }));
+        let request = if self.sees_only_urgent { Request::WatchUrgent } else { Request::WatchInbox };
+        let watch = |max_entries, wait| node(request(Watch { from, max_entries, wait }));
         let wanted = |view: View<Sighting>| -> Vec<_> {
             let messages = view.items.into_iter().filter(|(seen, _)| !seen.is_acknowledged).filter_map(|(seen, _)| {
                 match seen.entry {
@@ -69,6 +76,7 @@ impl Lookout {
 
         let Reply::InboxView(view) = watch(VIEW_ENTRIES, wait).await? else { return None };
         let (next, is_at_end) = (view.next, is_short(&view));
+        let seen = view.items.last().filter(|_| self.sees_only_urgent).map_or(next, |&(_, after)| after);
         let ended =
             view.items.iter().filter(|(seen, _)| !seen.is_acknowledged).filter_map(|(seen, _)| match &seen.entry {
                 Entry::Message(message) if !seen.in_doubt && message.age >= message.lifetime => Some(message.id),
@@ -77,7 +85,7 @@ impl Lookout {
         self.ended = ended.collect();
         let mut messages = wanted(view);
         if !messages.is_empty() {
-            let read = Read { from: Some(position.having_seen(next)?), max_entries: 0, wait: Duration::ZERO };
+            let read = Read { from: Some(position.having_seen(seen)?), max_entries: 0, wait: Duration::ZERO };
             let Reply::Inbox(_) = node(Request::ReadInboxAs(owner, read)).await? else { return None };
             // One of them may have expired meanwhile.
             let Reply::InboxView(view) = watch(VIEW_ENTRIES, Duration::ZERO).await? else { return None };

@@ -11,7 +11,7 @@ mod watchers;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_api::position::{Kind, Origin, Place};
+use embermesh_api::position::{Kind, Origin, Place, Stretch};
 use embermesh_api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_bundle::{Epoch, Instant, NodeId, Ranges, Wire, wire_struct};
 use embermesh_store::RECORD_OVERHEAD;
@@ -20,8 +20,8 @@ use embermesh_wire::control::Trailing;
 
 pub use history::History;
 use owner::{LogOwnerNote, Ownership};
-pub use watchers::Watcher;
 use watchers::{LogHistoryNote, Watchers};
+pub use watchers::{Shown, Watcher};
 
 const MOST_STARTS: usize = 24;
 /// The first start is never forgotten, and nor is the second while its position is presented. All from here on are recent.
@@ -35,6 +35,10 @@ pub trait Batch: Clone + Wire {
     const KIND: Kind;
 
     fn len(&self) -> u64;
+    /// Whether its items must be found quickly behind any backlog.
+    fn is_urgent(&self) -> bool {
+        false
+    }
     fn to_note(&self, index: u64) -> Encoded;
     fn marks_note(marks: Marks) -> Encoded;
 }
@@ -124,6 +128,8 @@ pub struct Log<B> {
     is_seal_unsaved: bool,
     began_empty: bool,
     batches: VecDeque<Stored<B>>,
+    /// The indexes of the urgent items. It may have some that have been taken out since.
+    urgent: Ranges,
     /// The first item that watchers can still see.
     retained_from: u64,
     /// What the batches that are wholly acknowledged take in the store.
@@ -147,6 +153,7 @@ impl<B: Batch> Log<B> {
             is_seal_unsaved: false,
             began_empty: true,
             batches,
+            urgent: Ranges::default(),
             retained_from: 0,
             retained_bytes: 0,
             ready,
@@ -184,6 +191,8 @@ impl<B: Batch> Log<B> {
 
     pub fn finish_recovery(&mut self, vault: &mut Vault) {
         self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
+        let urgent = self.batches.iter().filter(|stored| stored.batch.is_urgent());
+        self.urgent = urgent.map(|stored| stored.index..stored.end()).collect();
         self.retained_from = self.batches.front().map_or(u64::MAX, |first| first.index).min(self.marks.acknowledged);
         self.set_aside(0, vault);
         self.began_empty = self.marks.end == 0;
@@ -252,7 +261,7 @@ impl<B: Batch> Log<B> {
     pub fn watch(
         &mut self,
         request: RequestId,
-        watch: &Watch,
+        watch: (&Watch, Shown),
         earlier: Option<u64>,
         now: Instant,
         vault: &mut Vault,
@@ -346,6 +355,18 @@ impl<B: Batch> Log<B> {
         batches.map(move |stored| (stored, from.saturating_sub(stored.index)..stored.batch.len()))
     }
 
+    pub fn urgent(&self) -> &Ranges {
+        &self.urgent
+    }
+
+    /// Each batch with its items that are among `indexes`.
+    pub fn items_at(&self, indexes: Ranges) -> impl Iterator<Item = (&Stored<B>, Range<u64>)> {
+        indexes.iter().collect::<Vec<_>>().into_iter().flat_map(|Range { start, end }| {
+            let batches = self.items_from(start).take_while(move |(stored, _)| stored.index < end);
+            batches.map(move |(stored, items)| (stored, items.start..items.end.min(end - stored.index)))
+        })
+    }
+
     pub fn synced_from<'a>(
         &'a self,
         from: u64,
@@ -384,7 +405,13 @@ impl<B: Batch> Log<B> {
         let start = |at: usize| self.marks.starts.get(at).map_or(self.epoch, |start| start.epoch);
         let (first, elder, forgotten) = (start(0), start(ELDER), self.forgotten.0);
         let origin = Origin { log: B::KIND, node: self.node, first, elder, forgotten };
-        Position { place: self.place(index), is_late: false, page_end: index, origin: Some(origin) }
+        Position {
+            place: self.place(index),
+            is_late: false,
+            page_end: index,
+            alerts: Stretch::default(),
+            origin: Some(origin),
+        }
     }
 
     fn place(&self, index: u64) -> Place {
@@ -420,6 +447,9 @@ impl<B: Batch> Log<B> {
         self.watchers.handle_append(self.marks.end, vault);
         let (index, slot) = (self.marks.end, vault.write_note(permit, batch.to_note(self.marks.end)));
         self.marks.end += batch.len();
+        if batch.is_urgent() {
+            self.urgent.insert(index..self.marks.end);
+        }
         self.batches.push_back(Stored { index, batch, slot, written: vault.sync() });
     }
 
@@ -561,6 +591,7 @@ impl<B: Batch> Log<B> {
 
     fn forget_before(&mut self, index: u64, vault: &mut Vault) {
         self.retained_from = index;
+        self.urgent.remove(0..index);
         while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= index) {
             self.retained_bytes -= stored.bytes();
             vault.erase(stored.slot);

@@ -3,6 +3,7 @@
 //! A vantage is saved with all that was learnt before it. So after a crash the post sees again what it had not saved.
 //! The node may delete an entry once it is acknowledged, so an acknowledgement waits until alerts and pictures are saved.
 
+pub mod alerts;
 pub mod readings;
 
 use std::collections::VecDeque;
@@ -45,22 +46,26 @@ pub enum Progress {
 
 /// What to wait for before `position` is presented, if anything.
 pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, ()>> {
-    let is_kept = move |progress: &Progress| match progress {
+    let is_kept = move |progress: &Progress, is_behind: fn(Vantage, Position) -> bool| match *progress {
         Progress::Starting => false,
-        Progress::Reached(vantage) => !vantage.is_behind(position),
+        Progress::Reached(vantage) => !is_behind(vantage, position),
         Progress::Refused => true,
     };
-    let watchers = [&post.progress, &post.archive.progress];
-    if watchers.iter().all(|progress| is_kept(&progress.borrow())) {
+    let watchers = [
+        (&post.progress, Vantage::is_behind as fn(_, _) -> _),
+        (&post.archive.progress, Vantage::is_behind),
+        (&post.alerts_progress, Vantage::is_behind_alerts),
+    ];
+    if watchers.iter().all(|&(progress, is_behind)| is_kept(&progress.borrow(), is_behind)) {
         return None;
     }
-    let watchers = watchers.map(|progress| progress.subscribe());
-    let both = async move {
-        for mut progress in watchers {
-            drop(progress.wait_for(is_kept).await);
+    let watchers = watchers.map(|(progress, is_behind)| (progress.subscribe(), is_behind));
+    let all = async move {
+        for (mut progress, is_behind) in watchers {
+            drop(progress.wait_for(|progress| is_kept(progress, is_behind)).await);
         }
     };
-    Some(Box::pin(async move { _ = timeout(HOLD_AT_MOST, both).await }))
+    Some(Box::pin(async move { _ = timeout(HOLD_AT_MOST, all).await }))
 }
 
 pub async fn follow(post: Post, log: Log) -> Result<()> {

@@ -46,6 +46,7 @@ pub struct Post {
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     pub(crate) archive: Archive,
     pub(crate) progress: Sender<Progress>,
+    pub(crate) alerts_progress: Sender<Progress>,
     pub(crate) clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -93,6 +94,7 @@ impl Post {
             archive: Archive::new(&folder, settings.history_bytes.unwrap_or(archive::DEFAULT_CAP_BYTES)),
             clock,
             progress: Sender::default(),
+            alerts_progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
             save_requests,
         };
@@ -102,6 +104,7 @@ impl Post {
         daemon.spawn(watch::poll_node(post.clone()));
         daemon.spawn(crate::orders::held::keep_releasing(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
+        daemon.spawn(crate::follow::alerts::follow(post.clone()));
         if daemon.credentials().certificate().role.is_carrier() {
             daemon.spawn(heard::follow(post.clone()));
         }

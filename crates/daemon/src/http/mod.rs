@@ -42,6 +42,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/inbox/tasks", get(receiving::tasks_in_turn))
         .route("/v1/reports", get(receiving::reports))
         .route("/v1/inbox/watch", get(receiving::watch_inbox))
+        .route("/v1/inbox/watch/urgent", get(receiving::watch_urgent))
         .route("/v1/reports/watch", get(receiving::watch_reports))
         .route("/v1/owner", delete(receiving::resign))
         .route("/v1/record", post(receiving::present_record))
@@ -85,6 +86,7 @@ fn routes(node: Handle) -> Router {
         receiving::tasks_in_turn,
         receiving::reports,
         receiving::watch_inbox,
+        receiving::watch_urgent,
         receiving::watch_reports,
         receiving::resign,
         receiving::doubts,

@@ -108,8 +108,20 @@ pub async fn reports(State(node): State<Handle>, Query(read): Query<ReadQuery>) 
 /// Shows every entry, whether or not the owner has acknowledged it, and every message in doubt. It changes nothing.
 #[utoipa::path(get, path = "/v1/inbox/watch", params(WatchQuery), responses((status = 200, body = View<SeenEntry>), Failure))]
 pub async fn watch_inbox(State(node): State<Handle>, Query(watch): Query<WatchQuery>) -> Result<Response, Failure> {
+    view_of_inbox(&node, Request::WatchInbox(watch.into())).await
+}
+
+/// Watch the inbox's alerts and tasks
+///
+/// It passes over readings and files, however many wait, and is otherwise like any watch.
+#[utoipa::path(get, path = "/v1/inbox/watch/urgent", params(WatchQuery), responses((status = 200, body = View<SeenEntry>), Failure))]
+pub async fn watch_urgent(State(node): State<Handle>, Query(watch): Query<WatchQuery>) -> Result<Response, Failure> {
+    view_of_inbox(&node, Request::WatchUrgent(watch.into())).await
+}
+
+async fn view_of_inbox(node: &Handle, request: Request) -> Result<Response, Failure> {
     let turn = PageTurn::take_to_watch()?;
-    match node.call(Request::WatchInbox(watch.into())).await? {
+    match node.call(request).await? {
         Reply::InboxView(view) => Ok(turn.reply(&View::<SeenEntry>::from(view))),
         other => Err(other.into()),
     }

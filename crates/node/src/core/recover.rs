@@ -25,7 +25,7 @@ use crate::decrees::{
 use crate::flight_plan::Itinerary;
 use crate::flow::{Flow, Held, Proof};
 use crate::heard_alerts;
-use crate::inbox::{EnrolmentNote, Inbox, InboxRunNote, ServedNote};
+use crate::inbox::{AlertsServedNote, EnrolmentNote, Inbox, InboxRunNote, ServedNote};
 use crate::log::Batch;
 use crate::notes::start::{EnrolledNote, MergedStartsNote, OwnerNote};
 use crate::notes::version::Survey;
@@ -92,8 +92,10 @@ pub fn holdings_on(store: &mut dyn Store) -> OnDisk {
 pub fn served_on(store: &mut dyn Store) -> Vec<(FlowId, Ranges)> {
     let contents = DiskContents::read(store);
     let mark = contents.notes.keys().filter_map(|record| Some(ServedNote::from_record(record).ok()?.0)).max();
+    let for_alerts = contents.notes.keys().filter_map(|it| Some(AlertsServedNote::from_record(it).ok()?.0)).max();
     let served = |record: &Vec<u8>| {
         let InboxRunNote { index, run } = InboxRunNote::from_record(record).ok()?;
+        let mark = mark.max(for_alerts.filter(|_| run.flow.class == Class::Alert));
         let pieces = run.pieces(0..mark?.saturating_sub(index).min(run.len()));
         let held = contents.pieces.get(&run.flow)?.iter().map(|held| held.seq);
         Some((run.flow, held.filter(|seq| pieces.contains(seq)).collect()))

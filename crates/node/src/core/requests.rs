@@ -6,6 +6,7 @@ use embermesh_wire::control::Control;
 
 use super::Core;
 use crate::flight_plan;
+use crate::log::Shown;
 use crate::outbox::{groups, holding, starts};
 
 impl Core {
@@ -33,7 +34,8 @@ impl Core {
             }
             Request::ReadInbox(read) => self.destination().read_inbox(id, &Reader::default(), &read).map(|()| None),
             Request::ReadInboxAs(reader, read) => self.destination().read_inbox(id, &reader, &read).map(|()| None),
-            Request::WatchInbox(watch) => self.destination().watch_inbox(id, &watch).map(|()| None),
+            Request::WatchInbox(watch) => self.destination().watch_inbox(id, &watch, Shown::All).map(|()| None),
+            Request::WatchUrgent(watch) => self.destination().watch_inbox(id, &watch, Shown::Urgent).map(|()| None),
             Request::ReadBody { id, offset, max_bytes } => {
                 self.destination().read_body(id, offset, max_bytes).map(Reply::Body).map(Some)
             }

@@ -25,6 +25,7 @@ use crate::flow::Held;
 use crate::flow::Proof;
 use crate::handles::OutboxHandle;
 use crate::io::Io;
+use crate::log::Shown;
 
 /// The inbox at work, for one call.
 pub struct Destination<'a> {
@@ -130,8 +131,8 @@ impl<'a> Destination<'a> {
         self.desk.disclaim(&mut self.clerk, reader, messages)
     }
 
-    pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
-        self.desk.watch_inbox(&mut self.clerk, request, watch)
+    pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch, shown: Shown) -> Result<(), Refusal> {
+        self.desk.watch_inbox(&mut self.clerk, request, watch, shown)
     }
 
     pub fn show_inbox(&mut self) {

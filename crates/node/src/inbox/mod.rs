@@ -64,7 +64,7 @@ use books::entry::EntryRange;
 pub use books::entry::InboxRunNote;
 pub use books::issuers::Issuer;
 pub use books::ledger::Announcement;
-pub use books::served::ServedNote;
+pub use books::served::{AlertsServedNote, ServedNote};
 pub use border::Destination;
 pub use clerk::quota::largest_of;
 pub use recollection::ServedSoFar;

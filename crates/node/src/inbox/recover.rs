@@ -14,7 +14,7 @@ use super::books::ledger::{Ledger, LedgerNote, MayHaveRunNote, TaskLedgerNote, T
 use super::books::ledgers::Pack;
 use super::books::milestone::MilestoneNote;
 use super::books::record::KeepsRecordNote;
-use super::books::served::ServedNote;
+use super::books::served::{AlertsServedNote, ServedNote};
 use super::border::Destination;
 use super::clerk::lacks::LackedNote;
 use super::desk::named::NamedNote;
@@ -43,6 +43,7 @@ note_kinds! {
         KeepsRecord(KeepsRecordNote),
         Named(NamedNote),
         Served(ServedNote),
+        AlertsServed(AlertsServedNote),
         MayHaveRun(MayHaveRunNote),
         Milestone(MilestoneNote),
         Errand(ErrandNote),
@@ -106,6 +107,7 @@ impl Destination<'_> {
             InboxNote::KeepsRecord(KeepsRecordNote) => books.keeper.recover(slot, vault),
             InboxNote::Named(note) => self.desk.recover_named(note, slot),
             InboxNote::Served(ServedNote(index)) => books.served.recover(index, slot, vault),
+            InboxNote::AlertsServed(AlertsServedNote(end)) => books.served.recover_alerts(end, slot, vault),
             InboxNote::MayHaveRun(MayHaveRunNote { flow, pieces }) => self.recover_may_have_run(flow, &pieces, slot),
         }
     }
@@ -152,7 +154,7 @@ impl Destination<'_> {
     /// A source may have asked about what the application has in hand, and asks ever more rarely. So it is told
     /// unasked of whatever may be stale, which after a start is every task.
     fn recover_questions(&mut self) {
-        for (id, pieces) in self.clerk.entries_before(self.clerk.books.served.end()).collect::<Vec<_>>() {
+        for (id, pieces) in self.clerk.served_entries().collect::<Vec<_>>() {
             let Some(flow) = self.clerk.io.flows.get(&id) else { continue };
             let may_be_asked = |held: &&Held| !held.is_in_time(id.class, self.clerk.io.clock);
             let asked: Ranges = flow.whole_messages(&pieces.into()).filter(may_be_asked).map(Held::onward).collect();

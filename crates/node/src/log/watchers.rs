@@ -13,11 +13,19 @@ use super::{History, MOST_PER_PAGE};
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
 
+/// Which items a watch asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shown {
+    All,
+    Urgent,
+}
+
 /// A watch that has had no answer yet.
 #[derive(Debug)]
 pub struct Watcher {
     pub request: RequestId,
     pub most: usize,
+    pub shown: Shown,
     from: Vantage,
     has_lost_track: bool,
     until: Instant,
@@ -75,7 +83,7 @@ impl Watchers {
     pub fn handle_watch(
         &mut self,
         request: RequestId,
-        watch: &Watch,
+        (watch, shown): (&Watch, Shown),
         unacknowledged: std::ops::Range<u64>,
         now: Instant,
         vault: &mut Vault,
@@ -93,7 +101,7 @@ impl Watchers {
             doubts: known.filter(|from| from.epoch == self.epoch).map_or(0, |from| from.doubts),
         };
         let most = watch.max_entries.min(MOST_PER_PAGE);
-        self.waiting.push(Watcher { request, most, from, has_lost_track, until: now + watch.wait });
+        self.waiting.push(Watcher { request, most, shown, from, has_lost_track, until: now + watch.wait });
         self.last_seen = Some(now);
         Ok(())
     }
@@ -143,8 +151,11 @@ impl Watchers {
 
     /// Returns the reply, unless there is no news and the watcher would rather wait.
     pub fn answer<T>(&mut self, watcher: Watcher, view: View<T>, now: Instant) -> Option<(RequestId, View<T>)> {
-        let has_moved = !view.items.is_empty() || view.next.index > watcher.from.index || view.has_lost_track;
-        if has_moved || watcher.most == 0 || watcher.until <= now {
+        let has_moved = match watcher.shown {
+            Shown::All => view.next.index > watcher.from.index,
+            Shown::Urgent => view.missed > 0,
+        };
+        if has_moved || !view.items.is_empty() || view.has_lost_track || watcher.most == 0 || watcher.until <= now {
             return Some((watcher.request, view));
         }
         self.waiting.push(Watcher { from: view.next, ..watcher });

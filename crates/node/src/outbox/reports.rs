@@ -14,7 +14,7 @@ use super::fates::Fates;
 use super::lineage::Lineage;
 use super::safekeeping::Safekeeping;
 use crate::io::Io;
-use crate::log::{Batch, Log, MARKS_BYTES, Marks, Stored};
+use crate::log::{Batch, Log, MARKS_BYTES, Marks, Shown, Stored};
 
 pub const PER_BATCH: usize = 32;
 const BRAND_BITS: u8 = 63;
@@ -247,7 +247,7 @@ impl Reports {
     }
 
     pub fn watch(&mut self, request: RequestId, watch: &Watch, io: &mut Io) -> Result<(), Refusal> {
-        self.log.watch(request, watch, None, io.clock.now(), io.vault)?;
+        self.log.watch(request, (watch, Shown::All), None, io.clock.now(), io.vault)?;
         self.show(io);
         Ok(())
     }

@@ -67,6 +67,10 @@ enum Passing {
     Any,
 }
 
+fn new_lookouts() -> [Lookout; 2] {
+    [Lookout::for_urgent(), Lookout::default()]
+}
+
 /// What has been taken before its turn, and is not to be published again.
 #[derive(Default)]
 struct Ahead {
@@ -97,7 +101,7 @@ impl Ahead {
 impl Reader {
     pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
-        let (in_hand, ahead, urgent_due, lookouts, passing_reports) = Default::default();
+        let (in_hand, ahead, urgent_due, passing_reports) = Default::default();
         Self {
             post,
             log,
@@ -107,7 +111,7 @@ impl Reader {
             in_hand,
             ahead,
             urgent_due,
-            lookouts,
+            lookouts: new_lookouts(),
             passing_reports,
             recorder,
         }
@@ -158,7 +162,8 @@ impl Reader {
             self.disclaim(items.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect()).await;
             self.untaken.extend(items.iter().filter_map(|item| Some((item.id, now.plus(item.time_left(now)?)))));
             if items.is_empty() && from == Some(next) {
-                (self.ahead, self.urgent_due, self.lookouts, self.passing_reports) = Default::default();
+                (self.ahead, self.urgent_due, self.passing_reports) = Default::default();
+                self.lookouts = new_lookouts();
                 (!has_leftovers).then(|| self.publisher.handle_drained());
             } else if items.is_empty() && was_empty {
                 // While the node withholds a task that it has served, each read that does not wait gives another position.

@@ -7,7 +7,7 @@ use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Vault};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Ranges, Seq, Wire};
 
 use super::Books;
 use super::entry::by_flow;
@@ -172,11 +172,7 @@ impl Books {
     }
 
     pub fn runs_at(&self, indexes: Ranges) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
-        indexes.iter().collect::<Vec<_>>().into_iter().flat_map(|Range { start, end }| {
-            self.log.items_from(start).take_while(move |(stored, _)| stored.index < end).map(move |(stored, items)| {
-                (stored.batch.flow, stored.batch.pieces(items.start..items.end.min(end - stored.index)))
-            })
-        })
+        self.log.items_at(indexes).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)))
     }
 
     pub fn recover_erased(&mut self) {
@@ -197,12 +193,18 @@ impl Books {
 
     /// The entries that the owner has acknowledged in neither way.
     pub fn waiting(&self) -> impl Iterator<Item = Listed> {
-        let waiting = Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.entries.acknowledged);
-        waiting.iter().collect::<Vec<_>>().into_iter().flat_map(move |indexes| {
-            let entries = self.log.items_from(indexes.start).flat_map(|(stored, items)| {
-                items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
-            });
-            entries.take_while(move |&(index, ..)| index < indexes.end)
+        self.waiting_at(&(self.log.acknowledged()..self.log.end()).into())
+    }
+
+    /// The alerts among them that are at these indexes.
+    pub fn waiting_alerts(&self, Range { start, end }: Range<u64>) -> impl Iterator<Item = Listed> {
+        let open = Ranges::from(start.max(self.log.acknowledged()).min(end)..end);
+        self.waiting_at(&self.log.urgent().intersection(&open)).filter(|(_, id, _)| id.class == Class::Alert)
+    }
+
+    fn waiting_at<'a>(&'a self, indexes: &Ranges) -> impl Iterator<Item = Listed> + use<'a> {
+        self.log.items_at(indexes.without(&self.ahead.entries.acknowledged)).flat_map(|(stored, items)| {
+            items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         })
     }
 

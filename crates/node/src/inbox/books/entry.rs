@@ -7,7 +7,7 @@ use embermesh_vault::{Encoded, Note};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{FlowId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::log::{Batch, Marks};
 
@@ -15,6 +15,10 @@ pub fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BTreeMap<
     let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
     entries.for_each(|(id, pieces)| by_flow.entry(id).or_default().insert(pieces));
     by_flow
+}
+
+pub fn is_urgent(class: Class) -> bool {
+    matches!(class, Class::Alert | Class::Task)
 }
 
 /// Consecutive inbox entries for consecutive messages of one size.
@@ -89,6 +93,10 @@ impl Batch for EntryRange {
 
     fn len(&self) -> u64 {
         self.messages.into()
+    }
+
+    fn is_urgent(&self) -> bool {
+        is_urgent(self.flow.class)
     }
 
     fn to_note(&self, index: u64) -> Encoded {

@@ -3,8 +3,8 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
-use embermesh_bundle::wire_struct;
-use embermesh_vault::{NoRoom, Note, NoteSlot, Ticket, Vault};
+use embermesh_bundle::{Class, wire_struct};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
@@ -16,6 +16,16 @@ wire_struct!(ServedNote { 0 });
 
 impl Note for ServedNote {
     const TAG: u8 = 32;
+    const IS_VITAL: bool = true;
+}
+
+/// The alerts before this index may have been served too, ahead of a backlog.
+#[derive(Clone, Debug)]
+pub struct AlertsServedNote(pub u64);
+wire_struct!(AlertsServedNote { 0 });
+
+impl Note for AlertsServedNote {
+    const TAG: u8 = 150;
     const IS_VITAL: bool = true;
 }
 
@@ -43,6 +53,8 @@ pub struct Served {
     /// The mark on disk, which is never below `end`.
     allowed: u64,
     slot: NoteSlot,
+    /// The mark for alerts. It is never lowered, and goes once the owner's position has passed it.
+    alerts: (u64, NoteSlot),
     /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
     pub is_disowned: bool,
     pub prelude: Prelude,
@@ -56,6 +68,32 @@ impl Served {
         }
         self.allowed = allowed;
         vault.erase(std::mem::replace(&mut self.slot, slot));
+    }
+
+    pub fn recover_alerts(&mut self, end: u64, slot: NoteSlot, vault: &mut Vault) {
+        let end = end.max(self.alerts.0);
+        vault.erase(std::mem::replace(&mut self.alerts, (end, slot)).1);
+    }
+
+    /// Lets the alerts before `end` be served, once this has been synced.
+    pub fn allow_alerts(&mut self, end: u64, permit: &Permit, vault: &mut Vault) {
+        self.alerts.0 = end;
+        vault.rewrite_note(permit, &mut self.alerts.1, &AlertsServedNote(end));
+    }
+
+    pub fn alerts_end(&self) -> u64 {
+        self.alerts.0
+    }
+
+    pub fn handle_acknowledged(&mut self, end: u64, vault: &mut Vault) {
+        if self.alerts.1.is_written() && end >= self.alerts.0 {
+            vault.erase(std::mem::take(&mut self.alerts).1);
+        }
+    }
+
+    /// Whether the entry at `index`, which is of this class, may have been served.
+    pub fn has(&self, index: u64, class: Class) -> bool {
+        index < self.end || (class == Class::Alert && index < self.alerts.0)
     }
 
     /// Release 0.2.0 kept no mark, and may have served any entry of a log that `was_read`.
@@ -117,8 +155,8 @@ impl Served {
         moves
     }
 
-    pub fn may_be_in_hand(&self, index: u64) -> bool {
-        index < self.end && !self.is_disowned
+    pub fn may_be_in_hand(&self, index: u64, class: Class) -> bool {
+        self.has(index, class) && !self.is_disowned
     }
 
     fn save(&mut self, allowed: u64, vault: &mut Vault) -> Result<(), NoRoom> {

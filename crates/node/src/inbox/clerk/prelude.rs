@@ -4,8 +4,10 @@
 
 use embermesh_api::{Entry, Position};
 use embermesh_bundle::Class;
+use embermesh_vault::NoRoom;
 
 use super::Clerk;
+use crate::inbox::books::served::SERVED_BYTES;
 
 impl Clerk<'_> {
     /// Whether the owner's record would tell an old disk what it has served.
@@ -38,6 +40,15 @@ impl Clerk<'_> {
         }
         self.books.served.prelude.begin(end, self.books.log.revision(), self.io.vault.ticket());
         Some(())
+    }
+
+    /// Lets the alerts before `end` be served ahead of their turn, once this is synced. The next position stands for them.
+    pub fn allow_alerts(&mut self, end: u64) -> Result<(), NoRoom> {
+        let permit = self.io.vault.permit_to_free(SERVED_BYTES)?;
+        self.books.served.allow_alerts(end, &permit, self.io.vault);
+        self.books.log.revise(&permit, self.io.vault);
+        self.books.served.prelude.revision = self.books.log.revision();
+        Ok(())
     }
 
     /// Whether the owner must first store a newer position. One that has none gets readings at once, as a mere look does.

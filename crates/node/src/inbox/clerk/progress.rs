@@ -94,7 +94,14 @@ impl Clerk<'_> {
 
     /// The pieces of the flow's unacknowledged entries that the application may have had.
     pub fn served_in(&self, id: FlowId) -> Ranges {
-        self.entries_before(self.books.served.end()).filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
+        self.served_entries().filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
+    }
+
+    /// The unacknowledged entries that the application may have had, a run at a time.
+    pub fn served_entries(&self) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+        let served = &self.books.served;
+        let ahead = self.books.waiting_alerts(served.end()..served.alerts_end());
+        self.entries_before(served.end()).chain(ahead.map(|(_, id, pieces)| (id, pieces)))
     }
 
     /// The unacknowledged entries before `index`, a run at a time.
@@ -114,7 +121,7 @@ impl Clerk<'_> {
     /// Whether an entry has been served, and it is too late to serve it again.
     pub fn is_late_entry(&mut self, index: u64, id: FlowId, seq: Seq) -> bool {
         let first = self.io.flows.get(&id).and_then(|flow| flow.get(seq)).copied();
-        index < self.books.served.end() && first.is_some_and(|first| self.is_too_late(id, &first))
+        self.books.served.has(index, id.class) && first.is_some_and(|first| self.is_too_late(id, &first))
     }
 
     /// Whether the lifetime of a message that has been served is over for good.

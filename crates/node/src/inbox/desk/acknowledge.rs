@@ -62,6 +62,7 @@ impl Desk {
         if index > clerk.books.log.acknowledged() {
             clerk.books.log.acknowledge(index, &permit, clerk.io.vault);
             clerk.books.ahead.forget(0..index, clerk.io.vault);
+            clerk.books.served.handle_acknowledged(index, clerk.io.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
             clerk.books.log.hold_until_synced(clerk.io.vault);
         }

@@ -28,9 +28,7 @@ impl Desk {
             .iter()
             .filter_map(|(&id, ledger)| Some((id, ledger.may_have_run()?.clone())))
             .collect::<BTreeMap<_, _>>();
-        clerk
-            .entries_before(clerk.books.served.end())
-            .for_each(|(id, pieces)| served.entry(id).or_default().insert(pieces));
+        clerk.served_entries().for_each(|(id, pieces)| served.entry(id).or_default().insert(pieces));
         clerk.books.inherited = Some((reader.name.clone(), served));
     }
 

@@ -1,6 +1,7 @@
 //! The application's side of the inbox: pages for its owner, views for its watchers, and acknowledgements.
 
 mod acknowledge;
+mod alerts;
 pub mod bodies;
 mod disclaim;
 pub mod named;
@@ -20,6 +21,8 @@ pub struct Desk {
     requeued: Requeued,
     /// This start has shown the owner its entries before this index.
     shown_end: u64,
+    /// And its alerts before this one.
+    alerts_shown_end: u64,
     /// How many messages of each class the owner has acknowledged in this start.
     pub delivered: [u64; Class::ALL.len()],
 }

@@ -8,7 +8,7 @@ use embermesh_vault::{Note, NoteSlot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Desk;
@@ -110,10 +110,14 @@ impl Desk {
                 Duration::from_millis(clerk.io.clock.age(held.stamp).most) < clerk.io.clock.uptime()
             })
         };
-        let is_unshown = |(index, id, pieces): &&Listed| *index >= self.shown_end && !is_new(id, pieces.start);
+        let is_unshown = |(index, id, pieces): &&Listed| {
+            let is_alert = id.class == Class::Alert;
+            *index >= self.shown_end && !(is_alert && *index < self.alerts_shown_end) && !is_new(id, pieces.start)
+        };
         let unshown: BTreeSet<_> = entries.iter().filter(is_unshown).map(|entry| entry.1).collect();
         for (flow, pieces) in open {
-            let are_skipped = are_skipped.unwrap_or(self.shown_end == 0 || unshown.contains(&flow));
+            let are_skipped =
+                are_skipped.unwrap_or(self.shown_end.max(self.alerts_shown_end) == 0 || unshown.contains(&flow));
             let bytes = pieces.to_bytes().len() + 2 * RECORD_OVERHEAD as usize;
             let permit = match clerk.io.vault.permit_to_settle(bytes + step_bytes) {
                 Ok(permit) => permit,

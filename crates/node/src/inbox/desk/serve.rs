@@ -15,7 +15,7 @@ use crate::flow::flows_to;
 use crate::inbox::clerk::Clerk;
 
 /// What an entry is at this moment.
-enum EntryState {
+pub(super) enum EntryState {
     Ready(Delivery),
     Skipped,
     /// It has been served, and it is too late to serve it again.
@@ -51,6 +51,7 @@ impl Desk {
             self.pass_entries(clerk, clerk.books.log.end(), |_, clerk, id, pieces| clerk.cast_doubt(id, pieces))?;
         } else if let Some(position) = read.from.filter(|it| clerk.books.log.lost_position() != Some(it.reach())) {
             self.acknowledge_named(clerk, position.place.revision)?;
+            self.acknowledge_alerts(clerk, position.alerts)?;
         }
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = clerk.continuity();
@@ -145,7 +146,11 @@ impl Desk {
     fn serve_entries(&mut self, clerk: &mut Clerk) -> Option<()> {
         let most = clerk.books.log.waiter.as_ref()?.max_entries;
         let (end, allowed) = (clerk.prepare_page()?, clerk.servable_end());
-        let entries: Vec<_> = clerk.books.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
+        let alerts = self.alerts_ahead(clerk, most, end)?;
+        let ahead = alerts.last().map(|(_, next)| next.alerts).unwrap_or_default();
+        let entries = clerk.books.waiting().take_while(|&(index, ..)| index < end);
+        let entries = entries.filter(|(index, id, _)| id.class != Class::Alert || !ahead.indexes().contains(index));
+        let entries: Vec<_> = entries.take(most - alerts.len()).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
         let (first, mut late) = (clerk.books.log.acknowledged(), Ranges::default());
         let mut passed_end = Some(clerk.books.ahead.end_of_page(first, 1) - 1)
@@ -172,7 +177,7 @@ impl Desk {
                 EntryState::Stale if self.is_about_to_be_late(clerk, index, id, pieces.start) => break,
                 // This read may be a mere look, and the page that served the entry may yet be acknowledged.
                 EntryState::Stale | EntryState::Damaged
-                    if items.is_empty() && clerk.books.served.may_be_in_hand(index) =>
+                    if items.is_empty() && clerk.books.served.may_be_in_hand(index, id.class) =>
                 {
                     let mut page = clerk.books.log.empty_page();
                     page.next.is_late = true;
@@ -186,7 +191,7 @@ impl Desk {
                 EntryState::Stale if items.is_empty() && self.withdraw_stale(clerk, id) => return None,
                 EntryState::Ready(_) | EntryState::Late | EntryState::Stale | EntryState::Damaged => break,
             };
-            items.push((entry, Position { is_late, ..clerk.books.log.position(index + 1) }));
+            items.push((entry, Position { is_late, alerts: ahead, ..clerk.books.log.position(index + 1) }));
             if bytes >= MOST_PAGE_BYTES {
                 break;
             }
@@ -199,6 +204,7 @@ impl Desk {
         if let Some(end) = passed_end.filter(|_| items.is_empty()) {
             return clerk.hand_over(Page { next: clerk.books.log.position(end), ..clerk.books.log.empty_page() }, 0);
         }
+        items.splice(..0, alerts);
         if clerk.needs_a_prelude(&items) {
             return clerk.give_prelude();
         }
@@ -206,10 +212,11 @@ impl Desk {
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
         let page = clerk.books.log.page(items, clerk.io.now())?;
         self.shown_end = self.shown_end.max(page_end);
+        self.alerts_shown_end = self.alerts_shown_end.max(ahead.end);
         clerk.hand_over(page, served_end)
     }
 
-    fn standing(&mut self, clerk: &mut Clerk, index: u64, id: FlowId, pieces: Range<Seq>) -> EntryState {
+    pub(super) fn standing(&mut self, clerk: &mut Clerk, index: u64, id: FlowId, pieces: Range<Seq>) -> EntryState {
         let seq = pieces.start;
         let is_held = clerk.io.flows.get(&id).is_some_and(|flow| flow.held().contains(seq));
         match clerk.books.ledgers.get(&id).map(|ledger| &ledger.tally) {

@@ -8,17 +8,24 @@ use embermesh_bundle::{FlowId, MessageId, Ranges};
 
 use super::Desk;
 use super::bodies::MOST_PAGE_BYTES;
+use crate::inbox::books::entry::is_urgent;
 use crate::inbox::clerk::Clerk;
-use crate::log::Watcher;
+use crate::log::{Shown, Watcher};
 
 impl Desk {
-    pub fn watch_inbox(&mut self, clerk: &mut Clerk, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
+    pub fn watch_inbox(
+        &mut self,
+        clerk: &mut Clerk,
+        request: RequestId,
+        watch: &Watch,
+        shown: Shown,
+    ) -> Result<(), Refusal> {
         if !clerk.books.log.watchers.are_expected() {
             clerk.io.out.replan_all(clerk.io.flows.ending_here().map(|(&id, _)| id));
         }
         let is_open = |id: &MessageId| clerk.io.is_holding(*id);
         let oldest_open = self.requeued.iter().filter(|(id, _)| is_open(id)).map(|(_, &index)| index).min();
-        clerk.books.log.watch(request, watch, oldest_open, clerk.io.clock.now(), clerk.io.vault)?;
+        clerk.books.log.watch(request, (watch, shown), oldest_open, clerk.io.clock.now(), clerk.io.vault)?;
         self.show_inbox(clerk);
         Ok(())
     }
@@ -54,16 +61,20 @@ impl Desk {
 
     fn view_of_inbox(&mut self, clerk: &mut Clerk, watcher: &Watcher) -> View<Sighting> {
         let (mut view, mut bytes) = (watcher.empty_view(clerk.books.log.retained_from()), 0);
-        let first = view.next.index;
+        let (first, log) = (view.next.index, &clerk.books.log);
+        let synced = Ranges::from(first..log.synced_end(clerk.io.vault).min(log.end()).max(first));
+        let shows_all = watcher.shown == Shown::All;
+        let indexes = if shows_all { synced.clone() } else { synced.intersection(log.urgent()) };
         let is_listed = |(_, id): &(u64, MessageId)| {
             let flow = clerk.io.flows.get(&id.flow).filter(|flow| flow.destination.in_doubt.contains(id.seq));
-            flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
+            (shows_all || is_urgent(id.flow.class))
+                && flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
         };
         let doubts: Vec<_> = clerk.books.doubts.after(view.next.doubts).filter(is_listed).take(watcher.most).collect();
         if doubts.is_empty() {
             view.next.doubts = clerk.books.doubts.count();
         }
-        let entries = clerk.books.log.synced_from(view.next.index, clerk.io.vault).flat_map(|(stored, items)| {
+        let entries = log.items_at(indexes).flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item + 1, stored.batch.flow, stored.batch.pieces(item..item + 1).start))
         });
         let entries = entries.map(|(next, flow, seq)| (next, MessageId { flow, seq })).take(watcher.most);
@@ -75,6 +86,7 @@ impl Desk {
         entries.sort_unstable();
         let entries = entries.into_iter().map(|entry| (false, entry));
         let all: Vec<_> = doubts.into_iter().map(|doubt| (true, doubt)).chain(entries).take(watcher.most).collect();
+        let mut has_seen_all = all.len() < watcher.most;
         for (in_doubt, (next, id)) in all {
             *if in_doubt { &mut view.next.doubts } else { &mut view.next.index } = next;
             let is_doubted =
@@ -101,10 +113,15 @@ impl Desk {
             };
             view.items.push((Sighting { entry, in_doubt, is_acknowledged }, view.next));
             if bytes >= MOST_PAGE_BYTES {
+                has_seen_all = false;
                 break;
             }
         }
-        view.missed += clerk.books.ahead.erased_among(first..view.next.index);
+        if shows_all {
+            view.missed += clerk.books.ahead.erased_among(first..view.next.index);
+        } else if let Some(last) = synced.last().filter(|_| has_seen_all) {
+            view.next.index = last + 1;
+        }
         view
     }
 }

@@ -24,7 +24,7 @@ impl Desk {
             let left_ms = u64::from(first.lifetime_ms).saturating_sub(clerk.io.clock.age(first.stamp).least);
             (1..=ENDS_SOON_MS).contains(&left_ms) && !clerk.io.clock.is_unsure_of(first.stamp)
         };
-        index < clerk.books.served.end()
+        clerk.books.served.has(index, id.class)
             && clerk.io.flows.get(&id).and_then(|flow| flow.get(seq)).is_some_and(ends_soon)
     }
 

@@ -1,0 +1,166 @@
+//! An alert passes a backlog in the inbox, and keeps every promise on the way.
+
+use std::collections::BTreeSet;
+
+use embermesh_api::Watch;
+use embermesh_bundle::Class::{Alert, Reading};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const SEEDS: u64 = 150;
+const STEPS: usize = 50;
+
+fn with_and_without_a_record() -> [Device; 2] {
+    [Some(Record::default()), None].map(Device::new)
+}
+
+#[test]
+fn the_next_page_begins_with_it_and_it_is_delivered_once_while_the_backlog_waits() {
+    for mut device in with_and_without_a_record() {
+        let (readings, [alert]) = (device.send(Reading, [DAY_S; 30]), device.send(Alert, [DAY_S]));
+        let mut had = device.take(3);
+        assert_eq!(had.remove(0), (alert, true));
+        device.take(0);
+        device.mesh.run_for(5.0);
+        assert_eq!(device.mesh.outcomes(alert), [Delivered]);
+        device.mesh.act(2, POWER_CUT);
+        had.extend(device.work());
+        had.sort_unstable();
+        assert!(had == readings.map(|id| (id, true)));
+    }
+}
+
+#[test]
+fn the_readings_that_it_passes_have_not_been_served() {
+    for mut device in with_and_without_a_record() {
+        let (readings, [alert]) = (device.send(Reading, [20.0; 30]), device.send(Alert, [20.0]));
+        assert_eq!(device.read(1).items.len(), 1);
+        device.mesh.run_for(60.0);
+        device.work();
+        device.mesh.run_for(120.0);
+        assert_eq!(device.mesh.outcomes(alert).last(), Some(&InDoubt));
+        assert!(readings.iter().all(|&id| device.mesh.outcomes(id).last() == Some(&Expired)));
+    }
+}
+
+#[test]
+fn a_watch_for_what_is_urgent_passes_the_backlog_too() {
+    let mut device = Device::new(None);
+    let watch = |device: &mut Device, from| {
+        let watch = Watch { from, max_entries: 5, wait: Duration::ZERO };
+        let Reply::InboxView(view) = device.mesh.call(2, Request::WatchUrgent(watch)) else { panic!() };
+        (Vec::from_iter(view.items.iter().map(|(seen, _)| id_of(&seen.entry))), Some(view.next))
+    };
+    let mut from = None;
+    for class in [Alert, Class::Task, Alert] {
+        device.send(Reading, [DAY_S; 30]);
+        let urgent = device.send(class, [DAY_S]);
+        device.send(Reading, [DAY_S; 30]);
+        let (seen, next) = watch(&mut device, from);
+        assert_eq!(seen, urgent);
+        device.mesh.act(2, POWER_CUT);
+        device.take(0);
+        from = next;
+    }
+}
+
+fn id_of(entry: &Entry) -> MessageId {
+    match entry {
+        Entry::Message(message) => message.id,
+        Entry::Skipped(id) => *id,
+    }
+}
+
+struct Trial {
+    device: Device,
+    dice: SmallRng,
+    sent: Vec<MessageId>,
+    may_end: BTreeSet<MessageId>,
+    started: BTreeSet<MessageId>,
+    finished: BTreeSet<MessageId>,
+    was_restored: bool,
+    served_ahead: usize,
+}
+
+impl Trial {
+    fn step(&mut self) {
+        let Self { device: Device { mesh, .. }, dice, sent, may_end, .. } = self;
+        match dice.random_range(0..14) {
+            kind @ 0..5 => {
+                let (class, count) = if kind < 2 { (Reading, 6) } else { (Alert, dice.random_range(1..3)) };
+                for _ in 0..count {
+                    let is_brief = dice.random_range(0..4) == 0;
+                    sent.push(mesh.send(1, 2, class, &READING, if is_brief { 10.0 } else { DAY_S }).unwrap());
+                    may_end.extend(sent.last().filter(|_| is_brief));
+                }
+            }
+            5 => {
+                if let Some(&id) = sent[sent.len().saturating_sub(3)..].choose(dice) {
+                    mesh.call(1, Request::Cancel(id));
+                    may_end.insert(id);
+                }
+            }
+            6 => mesh.act(2, [Snapshot(0)]),
+            7 if dice.random() => {
+                mesh.act(2, [Kill, Restore(0), Start]);
+                self.was_restored = true;
+            }
+            7 | 8 => mesh.act(2, POWER_CUT),
+            _ => {
+                let (most, finishes, starts_one) = (dice.random_range(0..4), dice.random_range(0..3), dice.random());
+                self.work(most, finishes, starts_one);
+            }
+        }
+        let pause_s = [0.0, 0.5, 3.0, 12.0][self.dice.random_range(0..4)];
+        self.device.mesh.run_for(pause_s);
+    }
+
+    /// Reads a page, gets to the end of some of its entries, and may be interrupted in the next.
+    fn work(&mut self, most: usize, finishes: usize, starts_one: bool) {
+        let page = self.device.read(most);
+        assert!(page.items.len() <= most);
+        self.served_ahead += usize::from(page.next.alerts.end > 0);
+        for (turn, (entry, next)) in page.items.iter().enumerate().take(finishes + usize::from(starts_one)) {
+            if let Entry::Message(message) = entry {
+                assert!(!self.finished.contains(&message.id), "{} comes again", message.id);
+                self.started.insert(message.id);
+                self.device.record.iter_mut().for_each(|record| record.note_unsure(message.id, message.len));
+                self.finished.extend((turn < finishes).then_some(message.id));
+            }
+            if turn < finishes {
+                self.device.record.iter_mut().for_each(|record| record.note(entry));
+                self.device.position = Some(*next);
+            }
+        }
+        if page.items.len() <= finishes {
+            self.device.position = Some(page.next);
+        }
+    }
+}
+
+#[test]
+fn none_is_repeated_lost_or_falsely_reported_through_power_cuts_and_restores() {
+    let (seeds, mut served_ahead) = (std::env::var("RESTORE_SEEDS").map_or(SEEDS, |count| count.parse().unwrap()), 0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (sent, may_end, started, finished) = Default::default();
+        let (device, dice) = (Device::new((seed % 2 == 0).then(Record::default)), SmallRng::seed_from_u64(seed));
+        let mut trial = Trial { device, dice, sent, may_end, started, finished, was_restored: false, served_ahead };
+        trial.device.mesh.act(2, [Snapshot(0)]);
+        (0..STEPS).for_each(|_| trial.step());
+        (0..200).for_each(|_| trial.work(3, 3, false));
+        served_ahead = trial.served_ahead;
+        let may_be_in_doubt = trial.was_restored && trial.device.record.is_none();
+        for id in &trial.sent {
+            let (outcomes, is_finished) = (trial.device.mesh.outcomes(*id), trial.finished.contains(id));
+            assert!(is_finished || may_be_in_doubt || trial.may_end.contains(id), "{id} never came: {outcomes:?}");
+            assert!(!(trial.started.contains(id) && outcomes.contains(&Expired)), "{id} had been served");
+            assert!(is_finished || !outcomes.contains(&Delivered), "{id} was not delivered");
+            assert!(!is_finished || trial.was_restored || outcomes.contains(&Delivered), "{id}: {outcomes:?}");
+        }
+    }
+    assert!(served_ahead as u64 > seeds);
+}

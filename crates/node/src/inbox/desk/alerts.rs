@@ -1,0 +1,63 @@
+//! Alerts pass a backlog. A page begins with those that its turn would not reach, and its positions name them.
+
+use embermesh_api::position::Stretch;
+use embermesh_api::{Entry, MAX_INLINE_BYTES, Position};
+use embermesh_vault::NoRoom;
+
+use super::Desk;
+use super::bodies::MOST_PAGE_BYTES;
+use super::serve::EntryState;
+use crate::inbox::books::ahead::pieces_of;
+use crate::inbox::clerk::Clerk;
+
+impl Desk {
+    /// What a page of `most` entries begins with, from the log before `end`. `None` if the page must wait for a sync.
+    ///
+    /// A position says the same of every alert in its stretch, so they end before one that cannot be served.
+    pub(super) fn alerts_ahead(&mut self, clerk: &mut Clerk, most: usize, end: u64) -> Option<Vec<(Entry, Position)>> {
+        let head = clerk.books.log.acknowledged();
+        let page_end = clerk.books.ahead.end_of_page(head, most as u64);
+        if most == 0 || clerk.books.waiting_alerts(page_end..end).next().is_none() {
+            return Some(Vec::new());
+        }
+        let (mut items, mut alerts, mut bytes) = (Vec::new(), Stretch::default(), 0);
+        for (index, id, pieces) in clerk.books.waiting_alerts(head..end).collect::<Vec<_>>() {
+            match self.standing(clerk, index, id, pieces) {
+                EntryState::Ready(alert) => {
+                    alerts = Stretch { start: if items.is_empty() { index } else { alerts.start }, end: index + 1 };
+                    bytes += alert.len.min(MAX_INLINE_BYTES);
+                    items.push((Entry::Message(alert), Position { alerts, ..clerk.books.log.position(head) }));
+                }
+                EntryState::Passed => {}
+                _ if items.is_empty() => {}
+                _ => break,
+            }
+            if items.len() == most || bytes >= MOST_PAGE_BYTES {
+                break;
+            }
+        }
+        if alerts.end <= page_end {
+            Some(Vec::new())
+        } else if alerts.end <= clerk.books.served.alerts_end() {
+            Some(items)
+        } else {
+            // Reading is what frees a full store, so with no room they wait for their turn.
+            clerk.allow_alerts(alerts.end).is_err().then(Vec::new)
+        }
+    }
+
+    /// The owner has presented a position of this disk that names these.
+    pub(super) fn acknowledge_alerts(&mut self, clerk: &mut Clerk, alerts: Stretch) -> Result<(), NoRoom> {
+        let entries: Vec<_> = clerk.books.waiting_alerts(alerts.indexes()).collect();
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let indexes = entries.iter().map(|&(index, ..)| index).collect();
+        self.settle_entries(clerk, &pieces_of(entries), Self::mark_delivered)?;
+        // Later positions do not name them, so they must show a disk from before this to be old.
+        let permit = clerk.io.vault.permit_to_free(0)?;
+        clerk.books.log.revise(&permit, clerk.io.vault);
+        clerk.books.ahead.note_acknowledged(&indexes, clerk.books.log.revision(), clerk.io.vault);
+        Ok(())
+    }
+}
