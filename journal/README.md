@@ -41,6 +41,9 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Second copies behind large tasks](second-copies-behind-tasks.md)
 - [What was served, across a restore](served-across-a-restore.md)
 - [Changing the position before serving](position-before-serving.md)
+- [Alerts pass the inbox](alerts-pass-the-inbox.md)
+- [Alarms](alarms.md)
+- [Clear readings at another post](lulls-at-another-post.md)
 - [Sensors that sleep and still relay](sleep.md)
 - [Putting the machine to sleep](sleeping-machines.md)
 - [What is slower than in 0.4.0](slower-than-0.4.0.md)

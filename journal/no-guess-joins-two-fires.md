@@ -17,5 +17,5 @@ they take in such readings, so a slow sensor's fire that spans the upgrade raise
 
 ## What remains
 
-- A gap is an operator's word that readings so close are one fire. A clear reading that only another post has does not part them.
+- A gap is an operator's word that readings so close are one fire. [A later change](lulls-at-another-post.md) lets a clear reading at another post part them.
 - With one post, a sensor that sends nothing when all is well looks like a slow one, for up to 90 minutes.

@@ -14,7 +14,9 @@ use embermesh_post::http::files::FileList;
 use embermesh_post::http::health::{Counts, FleetHealth, Liveness, NodeHealth};
 use embermesh_post::http::layers::LayerList;
 use embermesh_post::http::rules::RuleList;
+use embermesh_post::http::webhook::WebhookTest;
 use embermesh_post::picture::Excerpt;
+use embermesh_post::picture::rules::Rule;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
@@ -85,7 +87,7 @@ enum Action {
     Rules(Target),
     /// Have every post raise an alert when a reading meets a rule
     AddRule {
-        /// Such as 'temp_c > 60'
+        /// Such as 'temp_c > 60', 'temp_c > 50 and rh < 15' or 'silent 45m'
         rule: String,
         #[command(flatten)]
         target: Target,
@@ -96,6 +98,8 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
+    /// Send the webhook one alarm that is marked as a test, and say what it answered
+    TestWebhook(Target),
     /// List the map's layers
     Layers(Target),
     /// Add a GeoJSON file to the map, or replace the layer of that name
@@ -192,11 +196,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 }
                 None => rule.clone(),
             };
+            list.warnings.iter().for_each(warn_of_rule);
             target.print(&list, || Vec::from_iter(list.rules.iter().map(line)).join("\n"))
         }),
         Action::AddRule { rule, target } => at_post(&target, async |client| {
             let done: Done = client.json("PUT", &path("rules", &rule), NO_BODY).await?;
+            let (list, added): (RuleList, _) =
+                (client.json("GET", "/v1/post/rules", NO_BODY).await?, rule.parse::<Rule>());
+            added.into_iter().filter_map(|rule| list.warnings.get_key_value(&rule.to_string())).for_each(warn_of_rule);
             target.print(&done, || format!("added {rule}"))
+        }),
+        Action::TestWebhook(target) => at_post(&target, async |client| {
+            let test: WebhookTest = client.json("POST", "/v1/post/webhook/test", NO_BODY).await?;
+            target.print(&test, || format!("the server answered {} to the alarm {}", test.status, test.id))
         }),
         Action::RemoveRule { rule, target } => at_post(&target, async |client| {
             let done: Done = client.json("DELETE", &path("rules", &rule), NO_BODY).await?;
@@ -220,6 +232,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
             target.print(&done, || format!("removed {name}"))
         }),
     }
+}
+
+fn warn_of_rule((rule, warning): (&String, &String)) {
+    eprintln!("warning: {rule} cannot be met so far: {warning}");
 }
 
 fn describe_health(one: &NodeHealth) -> String {

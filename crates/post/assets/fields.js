@@ -22,13 +22,13 @@ const figure = (value) => String(Number(value.toPrecision(12)));
 export async function fetchFields(node) {
   const [field, spanS] = [byId("colour-by").value, Number(byId("history-span").value)];
   const stepS = spanS > 86_400 ? 3600 * Math.ceil(spanS / POINTS / 3600) : spanS / POINTS;
-  const [{ fields }, { rules, unread = {} }, values, history] = await Promise.all([
+  const [{ fields }, { rules, unread = {}, warnings = {} }, values, history] = await Promise.all([
     get("/v1/post/fields"),
     get("/v1/post/rules"),
     field && get(`/v1/post/fields/${encodeURIComponent(field)}`).catch(() => ({ nodes: [] })),
     node && get("/v1/post/history", { node, span_s: spanS, step_s: stepS }).catch((error) => ({ fields: {}, problem: inWords(error) })),
   ]);
-  return { names: Object.keys(fields), rules, unread, field, values: values.nodes, history, spanS, stepS };
+  return { names: Object.keys(fields), rules, unread, warnings, field, values: values.nodes, history, spanS, stepS };
 }
 
 /** Returns the nodes, each with a `tone` and a `remark` if the map is coloured by a field. */
@@ -55,7 +55,7 @@ export function colourByField(nodes, { field, values }) {
   return coloured;
 }
 
-export function showFields({ names, rules, unread, field, history, spanS, stepS }, title) {
+export function showFields({ names, rules, unread, warnings, field, history, spanS, stepS }, title) {
   const option = (value, label) => element("option", { value }, label);
   const choices = [...new Set([...names, field || []].flat())].sort();
   const chosen = byId("colour-by").value;
@@ -64,7 +64,8 @@ export function showFields({ names, rules, unread, field, history, spanS, stepS 
   const rule = (text) => element("li", { className: "pill" }, `${text} `, Object.assign(button("link control", "removeRule", text, "×"), { ariaLabel: `Remove ${text}` }));
   fill(byId("rules"), rules.length ? rules.map(rule) : [element("li", {}, note("There are none."))]);
   const unjudged = ([text, it]) => element("li", {}, `${text} could not judge ${count(it.count, "reading")}. The last is from node ${parseInt(it.last)}: ${it.cause}.`);
-  fill(byId("unjudged"), Object.entries(unread).map(unjudged));
+  const idle = ([text, warning]) => element("li", {}, `${text} cannot be met so far: ${warning}.`);
+  fill(byId("unjudged"), [...Object.entries(unread).map(unjudged), ...Object.entries(warnings).map(idle)]);
 
   byId("history-card").hidden = !history;
   if (!history) return;

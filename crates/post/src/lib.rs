@@ -5,6 +5,7 @@
 //! and takes that place.
 
 mod absence;
+mod alarm;
 pub mod archive;
 pub mod clock;
 mod cot;
@@ -32,4 +33,10 @@ pub use watch::{Calls, Watcher, trace};
 /// Windows editors begin a UTF-8 file with one, and JSON has no place for it.
 pub fn without_byte_order_mark(json: &[u8]) -> &[u8] {
     json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
+}
+
+fn xml_text(text: &str) -> String {
+    // XML 1.0 cannot hold these at all, even escaped.
+    let is_forbidden = |c: char| (c < ' ' && !matches!(c, '\t' | '\n' | '\r')) || matches!(c, '\u{fffe}' | '\u{ffff}');
+    quick_xml::escape::escape(text.replace(is_forbidden, "\u{fffd}")).into_owned()
 }

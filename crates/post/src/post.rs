@@ -17,10 +17,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
+use crate::alarm::webhook::{self, Webhook};
 use crate::archive::{self, Archive};
 use crate::clock::{Clock, Moment};
 use crate::cupboard::Cupboard;
 use crate::follow::{Progress, follow};
+use crate::picture::alarms::Outlet;
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
@@ -29,13 +31,16 @@ use crate::{Settings, Watcher, cot, heard, http, mqtt, settings, share, watch};
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const DEFAULT_PICTURE_BYTES: u64 = 256 << 20;
 const DEFAULT_SILENT_AFTER: Duration = Duration::from_secs(1800);
+const DEFAULT_REMIND_AFTER: Duration = Duration::from_secs(600);
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
 /// What the post's services share. It is cheap to clone.
 #[derive(Clone)]
 pub struct Post {
     pub(crate) me: NodeId,
+    pub(crate) fleet: Arc<str>,
     pub(crate) node: Handle,
+    pub(crate) webhook: Option<Arc<Webhook>>,
     pub(crate) hide_controls: bool,
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
@@ -75,6 +80,10 @@ impl Post {
         let (shelf, mut picture, clock) =
             open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         picture.fit_in(crate::memory::share_bytes());
+        let outlets =
+            [settings.mqtt.as_ref().map(|_| Outlet::Mqtt), settings.webhook.as_ref().map(|_| Outlet::Webhook)];
+        let remind_after = settings.remind_after_s.map_or(DEFAULT_REMIND_AFTER, |after| after.0);
+        picture.alarms.open(outlets.into_iter().flatten(), remind_after);
         // Any node may have a console, but only posts share their picture.
         let is_a_post = daemon.credentials().certificate().role == Role::Post;
         if is_a_post {
@@ -83,7 +92,9 @@ impl Post {
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
+            fleet: daemon.credentials().fleet_name().into(),
             node: daemon.handle(),
+            webhook: settings.webhook.as_ref().map(Webhook::new).transpose()?.map(Arc::new),
             hide_controls: settings.hide_controls,
             sending: Arc::default(),
             troubles: Troubles::default(),
@@ -119,6 +130,9 @@ impl Post {
         match &settings.mqtt {
             Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials(), &folder)?.run()),
             None => daemon.spawn(mqtt::resign(post.clone())),
+        }
+        if let Some(webhook) = &post.webhook {
+            daemon.spawn(webhook::serve(post.clone(), webhook.clone()));
         }
         if let Some(cot) = &settings.cot {
             daemon.spawn(cot::feed(post.clone(), cot.clone(), daemon.credentials().fleet_name()));

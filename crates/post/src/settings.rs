@@ -34,8 +34,31 @@ pub struct Settings {
     pub(crate) history_bytes: Option<u64>,
     /// After how long without a sign of life a node is called silent.
     pub(crate) silent_after_s: Option<Seconds>,
+    /// After how long an alert that no operator has acknowledged is first sent again. Zero means never.
+    pub(crate) remind_after_s: Option<Seconds>,
     pub(crate) mqtt: Option<Mqtt>,
+    pub(crate) webhook: Option<Webhook>,
     pub(crate) cot: Option<Cot>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    pub url: String,
+    #[serde(default)]
+    pub format: Format,
+    /// It has the value of the `Authorization` header.
+    pub authorization_file: Option<PathBuf>,
+    /// A PEM file. By default, the system's.
+    pub authorities: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    #[default]
+    Json,
+    Cap,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -105,7 +128,9 @@ impl Settings {
     /// Takes the `[post]` table, if there is one.
     pub fn take_from(file: &mut SettingsFile) -> Result<Option<Self>, SettingsError> {
         let Some(mut settings) = file.section::<Self>("post")? else { return Ok(None) };
-        for path in settings.folder.iter_mut().chain(settings.mqtt.iter_mut().flat_map(Mqtt::paths)) {
+        let of_webhook = settings.webhook.iter_mut().flat_map(|it| [&mut it.authorization_file, &mut it.authorities]);
+        let of_mqtt = settings.mqtt.iter_mut().flat_map(Mqtt::paths);
+        for path in settings.folder.iter_mut().chain(of_mqtt).chain(of_webhook.flatten()) {
             *path = file.folder().join(&path);
         }
         Ok(Some(settings))
@@ -126,6 +151,7 @@ impl Settings {
             "`post.history_bytes` must be at least 1048576"
         );
         members(&node.members)?;
+        self.webhook.as_ref().map(crate::alarm::webhook::Webhook::new).transpose()?;
         self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
     }
 

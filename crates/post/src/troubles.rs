@@ -29,6 +29,8 @@ pub enum Part {
     Sending,
     Replies,
     Tak,
+    Webhook,
+    Alarms,
 }
 
 impl Display for Part {
@@ -55,6 +57,8 @@ impl Display for Part {
             Self::Sending => "taking tasks from MQTT",
             Self::Replies => "publishing replies to MQTT",
             Self::Tak => "the feed to TAK",
+            Self::Webhook => "the webhook",
+            Self::Alarms => "publishing alarms to MQTT",
         })
     }
 }

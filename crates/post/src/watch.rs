@@ -184,6 +184,7 @@ pub async fn poll_node(post: Post) -> Result<()> {
     while trace(&post, &drafted).await.is_err() {
         sleep(SAMPLE_EVERY).await;
     }
+    let began = std::time::Instant::now();
     loop {
         for _ in 0..SAMPLES_PER_TRACE {
             if let Ok(Reply::Status(status)) = post.node.call(Request::Status).await {
@@ -204,6 +205,7 @@ pub async fn poll_node(post: Post) -> Result<()> {
             learn_keys(&post).await;
             sleep(SAMPLE_EVERY).await;
         }
+        post.with(|picture, now| picture.judge_silences(post.me, now.minus(began.elapsed()), now));
         // A node that is unavailable is asked again next time.
         let _ = trace(&post, &post.with(|picture, _| picture.tasks.open().collect::<Vec<_>>())).await;
     }

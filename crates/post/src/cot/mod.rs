@@ -12,7 +12,6 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use embermesh_bundle::{Class, MessageId, NodeId, Role, Wire};
 use embermesh_client::net::dial;
-use quick_xml::escape::escape;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, copy, sink};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
@@ -26,6 +25,7 @@ use crate::picture::nodes::{Heard, Known, Place};
 use crate::picture::{Excerpt, Picture};
 use crate::settings::{Cot, Transport};
 use crate::troubles::Part;
+use crate::xml_text;
 
 const RECONNECT_AFTER: Duration = Duration::from_secs(2);
 /// Networks come and go at a command post.
@@ -327,12 +327,6 @@ impl<'a> Event<'a> {
 
 fn remarks(body: &Excerpt) -> String {
     body.text.as_deref().map_or_else(|| format!("{} bytes", body.bytes), xml_text)
-}
-
-fn xml_text(text: &str) -> String {
-    // XML 1.0 cannot hold these at all, even escaped.
-    let is_forbidden = |c: char| (c < ' ' && !matches!(c, '\t' | '\n' | '\r')) || matches!(c, '\u{fffe}' | '\u{ffff}');
-    escape(text.replace(is_forbidden, "\u{fffd}")).into_owned()
 }
 
 #[cfg(test)]

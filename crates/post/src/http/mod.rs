@@ -11,6 +11,7 @@ mod overview;
 mod page;
 pub mod rules;
 pub(crate) mod tasks;
+pub mod webhook;
 
 use axum::Router;
 use axum::routing::{get, post, put};
@@ -56,6 +57,7 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/history.csv", get(history::csv))
         .route("/v1/post/rules", get(rules::list))
         .route("/v1/post/rules/{rule}", put(rules::add).delete(rules::remove))
+        .route("/v1/post/webhook/test", post(webhook::test))
         .route("/v1/post/layers", get(layers::list))
         .route("/v1/post/layers/{name}", get(layers::show).put(layers::set).delete(layers::remove))
         .route("/v1/post/groups", get(groups::list).post(groups::set_all))
@@ -88,6 +90,7 @@ pub(crate) fn routes(state: Post) -> Router {
     rules::list,
     rules::add,
     rules::remove,
+    webhook::test,
     layers::list,
     layers::show,
     layers::set,

@@ -1,6 +1,6 @@
-//! The thresholds that turn a reading into an alert.
+//! The rules that turn a reading, or a silence, into an alert.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use embermesh_client::json::Done;
@@ -10,7 +10,10 @@ use utoipa::ToSchema;
 
 use crate::Post;
 use crate::orders::unknown;
-use crate::picture::rules::{MOST_RULES, Rule, Unread};
+use crate::picture::Picture;
+use crate::picture::rules::{MOST_RULES, Rule, Threshold, Unread};
+
+const MOST_NAMES_SHOWN: usize = 20;
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct RuleList {
@@ -18,12 +21,35 @@ pub struct RuleList {
     /// By rule, the readings that it could not judge. Absent if there are none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unread: BTreeMap<String, Unread>,
+    /// By rule, why no sensor can meet it so far. Absent if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub warnings: BTreeMap<String, String>,
+}
+
+fn warning(post: &Post, rule: &Threshold) -> Option<String> {
+    post.archive.with_latest(|latest| {
+        let has =
+            |fields: &BTreeMap<String, _>, field: &str| fields.keys().any(|name| name.eq_ignore_ascii_case(field));
+        if latest.values().any(|fields| rule.fields().all(|field| has(fields, field))) {
+            return None;
+        }
+        let Some(unknown) = rule.fields().find(|field| !latest.values().any(|fields| has(fields, field))) else {
+            return Some("no one sensor has sent all of its fields".into());
+        };
+        let known = BTreeSet::from_iter(latest.values().flat_map(BTreeMap::keys).map(String::as_str));
+        let known = Vec::from_iter(known.into_iter().take(MOST_NAMES_SHOWN)).join(", ");
+        let others = if known.is_empty() { known } else { format!("; readings have {known}") };
+        Some(format!("no sensor has sent a number for {unknown}{others}"))
+    })
 }
 
 /// List the rules
 #[utoipa::path(get, path = "/v1/post/rules", operation_id = "rules", responses((status = 200, body = RuleList), Failure))]
 pub(crate) async fn list(State(post): State<Post>) -> Json<RuleList> {
-    Json(post.with(|picture, _| RuleList { rules: picture.rules.all(), unread: picture.rules.unread.clone() }))
+    let (rules, unread, thresholds) =
+        post.with(|Picture { rules, .. }, _| (rules.all(), rules.unread.clone(), rules.thresholds().clone()));
+    let warnings = thresholds.into_iter().filter_map(|(text, rule)| Some((text, warning(&post, &rule)?))).collect();
+    Json(RuleList { rules, unread, warnings })
 }
 
 /// Have every post raise an alert when a reading meets a rule, such as `temp_c > 60`

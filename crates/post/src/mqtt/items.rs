@@ -11,11 +11,14 @@ use serde_json::json;
 
 use super::to_json;
 use crate::clock::{Moment, date, rfc3339};
+use crate::picture::Picture;
 
 /// The level of a topic before the node's number. The more urgent comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
+    /// No item is of this kind, but `may_drop` can name it.
+    Alarm,
     Alert,
     Task,
     Skipped,
@@ -139,11 +142,11 @@ impl Item {
     }
 
     /// `None` for a message whose body is not to hand, or has over `most_bytes`.
-    pub fn whole(&self, most_bytes: usize, now: Moment) -> Option<Vec<u8>> {
+    pub fn whole(&self, most_bytes: usize, source: &Source, now: Moment) -> Option<Vec<u8>> {
         match &self.content {
             Content::Message(message, accepted) => {
                 let body = message.body.as_ref().filter(|body| body.len() <= most_bytes)?;
-                Some(part(message, *accepted, now, None, body))
+                Some(part(message, (*accepted, now), source, None, body))
             }
             Content::Skipped => Some(to_json(&json!({ "id": self.id, "skipped": true }))),
             Content::Report(payload) => Some(payload.clone()),
@@ -151,12 +154,40 @@ impl Item {
     }
 }
 
+/// Who raised an alert, and where, as far as the post knows. It is empty for any other message.
+#[derive(Default, Serialize)]
+pub struct Source {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source_name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    latitude: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    longitude: Option<f64>,
+}
+
+impl Source {
+    pub fn of(id: MessageId, picture: &Picture) -> Self {
+        let alert = picture.alerts.number_of(&id).filter(|_| id.flow.class == Class::Alert);
+        let Some(alert) = alert.and_then(|number| picture.alerts.get(number)) else { return Self::default() };
+        let (latitude, longitude) = alert.heard.place.map(|place| (place.latitude, place.longitude)).unzip();
+        Self { source_name: picture.nodes.name(id.flow.source).map(Into::into), latitude, longitude }
+    }
+}
+
 /// A whole message, or the part of one at `offset`.
-pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u64>, body: &[u8]) -> Vec<u8> {
+pub fn part(
+    message: &Delivery,
+    (accepted, now): (Moment, Moment),
+    about: &Source,
+    offset: Option<u64>,
+    body: &[u8],
+) -> Vec<u8> {
     #[derive(Serialize)]
     struct Part<'a> {
         id: MessageId,
         source: NodeId,
+        #[serde(flatten)]
+        about: &'a Source,
         class: Class,
         observed_at: String,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -180,6 +211,7 @@ pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u6
     to_json(&Part {
         id: message.id,
         source: message.id.flow.source,
+        about,
         class: message.id.flow.class,
         observed_at: rfc3339(date(now.since(accepted))),
         may_be_older: message.may_be_older,

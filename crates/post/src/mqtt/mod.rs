@@ -4,6 +4,7 @@
 mod acceptances;
 mod acks;
 mod ahead;
+mod alarms;
 mod allowance;
 mod fence;
 mod inward;
@@ -38,6 +39,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::acks::{Ack, Acks};
+use self::alarms::Alarms;
 use self::inward::Inward;
 pub use self::items::Kind;
 use self::marks::Marks;
@@ -63,6 +65,7 @@ pub struct Bridge {
     lasting: Arc<inward::Lasting>,
     topic: String,
     acks: [Arc<Acks>; 2],
+    alarms: Arc<Alarms>,
     has_connected: bool,
     may_send: bool,
     may_drop: Vec<Kind>,
@@ -83,7 +86,9 @@ impl Bridge {
         let recorder = Some(Recorder::open_anywhere(folder.join("mqtt.record"))?);
         post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
         let acks: [Arc<Acks>; 2] = Default::default();
-        let door = Door::new(settings, post.troubles.clone(), sieve(post.clone(), &topic, acks.clone()))?;
+        let alarms = Arc::new(Alarms::new(post.clone(), &topic, settings.may_drop.contains(&Kind::Alarm)));
+        let door =
+            Door::new(settings, post.troubles.clone(), sieve(post.clone(), &topic, acks.clone(), alarms.clone()))?;
         let session = blake3::hash(format!("{} {client_id}", door.address()).as_bytes());
         let mark_prefix = format!("{topic}/mark/{:.8}-", session.to_hex().as_str());
         let lasting = inward::Lasting::new(Marks::new(post.clone(), &mark_prefix));
@@ -95,6 +100,7 @@ impl Bridge {
             lasting: lasting.into(),
             topic,
             acks,
+            alarms,
             has_connected: false,
             may_send: settings.may_send,
             may_drop: settings.may_drop.clone(),
@@ -151,7 +157,7 @@ impl Bridge {
         if !std::mem::replace(&mut self.has_connected, true) {
             info!("connected to the MQTT broker at {} as {}", self.door.address(), self.client_id);
         }
-        let (troubles, topic) = (&self.post.troubles, format!("{}/ack", self.topic));
+        let (troubles, alarms, topic) = (&self.post.troubles, &self.alarms, format!("{}/ack", self.topic));
         let serve = |broker: session::Broker, publications| async move {
             // At QoS 0, acknowledgements do not queue behind tasks. One that is lost only costs a repeat.
             let subscribed = broker.overhear(&topic);
@@ -164,6 +170,7 @@ impl Bridge {
             };
             tokio::select! {
                 failure = listen => failure,
+                failure = alarms.publish_to(&broker) => failure,
                 failure = inbox.publish_to(&broker) => failure,
                 failure = reports.publish_to(&broker) => failure,
                 failure = inward.serve(&broker, publications) => failure,
@@ -204,7 +211,7 @@ impl Bridge {
 }
 
 /// Hears acknowledgements ahead of the tasks that wait, and notes which tasks this start is the first to be given.
-fn sieve(post: Post, root: &str, acks: [Arc<Acks>; 2]) -> Sieve {
+fn sieve(post: Post, root: &str, acks: [Arc<Acks>; 2], alarms: Arc<Alarms>) -> Sieve {
     let (ack_topic, has_warned) = (format!("{root}/ack"), AtomicBool::new(false));
     Arc::new(move |publication| {
         if publication.topic != ack_topic {
@@ -216,7 +223,7 @@ fn sieve(post: Post, root: &str, acks: [Arc<Acks>; 2]) -> Sieve {
         }
         match Ack::parse(&publication.payload) {
             Ok(ack) => acks.iter().for_each(|acks| acks.hear(&ack, Instant::now())),
-            Err(_) if has_warned.swap(true, Relaxed) => {}
+            Err(_) if alarms.hear(&publication.payload) || has_warned.swap(true, Relaxed) => {}
             Err(cause) => warn!("what comes on {ack_topic} is ignored unless it is JSON with an `id`: {cause}"),
         }
         publication.qos == QoS::AtMostOnce

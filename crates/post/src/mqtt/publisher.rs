@@ -12,7 +12,7 @@ use embermesh_bundle::MessageId;
 use tokio::time::{Instant, timeout_at};
 
 use super::acks::{Acks, Standing};
-use super::items::{Content, Item, Kind, part};
+use super::items::{Content, Item, Kind, Source, part};
 use super::leftovers::Leftovers;
 use super::packets::Verdict;
 use super::session::Broker;
@@ -267,7 +267,8 @@ impl Publisher {
         // Base64 adds a third.
         let mut most_bytes =
             (MAX_INLINE_BYTES as usize).min(1 << (self.wave_bytes * 3 / 4).ilog2()).max(SMALL_PART_BYTES);
-        let whole = item.whole(most_bytes, self.post.now());
+        let source = &self.post.with(|picture, _| Source::of(item.id, picture));
+        let whole = item.whole(most_bytes, source, self.post.now());
         let whole = whole.map(|payload| Publication { payload, part: None, more_from: None });
         let Content::Message(message, accepted) = &item.content else { return whole };
         let lacked_from = |offset| Some(self.acks.first_lacked(item, offset)).filter(|&lacked| lacked < message.len);
@@ -285,7 +286,7 @@ impl Publisher {
             }
         };
         loop {
-            let payload = part(message, *accepted, self.post.now(), Some(offset), &body);
+            let payload = part(message, (*accepted, self.post.now()), source, Some(offset), &body);
             if broker.may_fit(topic, &payload) || most_bytes <= LEAST_PART_BYTES {
                 let end = offset + body.len() as u64;
                 return Some(Publication { payload, part: Some(offset..end), more_from: lacked_from(end) });

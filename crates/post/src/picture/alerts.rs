@@ -35,6 +35,8 @@ pub struct Alerts {
     by_node: BTreeMap<NodeId, BTreeSet<u64>>,
     /// Those that have made way for others, and whose facts must go too.
     pub forgotten: Vec<Print>,
+    /// The numbers of those that have yet to be queued as alarms.
+    pub(super) fresh: Vec<u64>,
     /// The numbers of the latest that this start has withdrawn.
     withdrawn: BTreeSet<u64>,
     text_bytes: usize,
@@ -95,8 +97,19 @@ impl Alerts {
         numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
         let last_number = table.last_key_value().map_or(0, |(&last, _)| last);
         let (text_bytes, most_text_bytes) = (table.values().map(Alert::text_bytes).sum(), usize::MAX);
-        let (forgotten, withdrawn) = Default::default();
-        Ok(Self { table, last_number, numbers, prints, by_node, forgotten, withdrawn, text_bytes, most_text_bytes })
+        let (forgotten, fresh, withdrawn) = Default::default();
+        Ok(Self {
+            table,
+            last_number,
+            numbers,
+            prints,
+            by_node,
+            forgotten,
+            fresh,
+            withdrawn,
+            text_bytes,
+            most_text_bytes,
+        })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -153,6 +166,7 @@ impl Alerts {
         self.by_node.entry(heard.id.flow.source).or_default().insert(number);
         self.prints.insert(alert.print, number);
         self.table.insert(number, alert);
+        self.fresh.push(number);
     }
 
     fn is_full(&self) -> bool {

@@ -1,5 +1,6 @@
 //! All that this post knows of the fleet. It does no I/O, and every table has a bound.
 
+pub mod alarms;
 pub mod alerts;
 pub mod bookings;
 pub mod fields;
@@ -34,6 +35,7 @@ const EXCERPT_BYTES: usize = 400;
 pub struct Picture {
     pub nodes: nodes::Nodes,
     pub alerts: alerts::Alerts,
+    pub alarms: alarms::Alarms,
     pub files: files::Files,
     pub tasks: tasks::Tasks,
     pub groups: groups::Groups,
@@ -90,6 +92,7 @@ impl Picture {
         Ok(Self {
             nodes,
             alerts,
+            alarms: alarms::Alarms::load(saved)?,
             files: files::Files::load(saved)?,
             tasks,
             groups,
@@ -115,6 +118,8 @@ impl Picture {
         let mut rows = Vec::new();
         self.nodes.take_rows(which, &mut rows);
         self.alerts.take_rows(which, &mut rows);
+        self.queue_alarms();
+        self.alarms.take_rows(which, &mut rows);
         self.files.take_rows(which, &mut rows);
         self.tasks.take_rows(which, &mut rows);
         self.groups.take_rows(which, &mut rows);

@@ -1,15 +1,14 @@
-//! Thresholds on the fields of readings, such as `temp_c > 60`, and which nodes are beyond them.
+//! Rules, such as `temp_c > 60` or `silent 45m`, and which nodes meet them.
 
 mod judging;
+mod rule;
+mod silence;
 mod spares;
 mod spells;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fmt;
-use std::str::FromStr;
-use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
@@ -18,90 +17,21 @@ use utoipa::ToSchema;
 
 pub use self::judging::Evidence;
 pub(super) use self::judging::{BETWEEN_RULES, words_of};
+pub use self::rule::{Rule, Threshold};
+use self::silence::Silences;
 use self::spares::GivenWay;
-use self::spells::{CLEAR_FOR, Joining, Spells};
+use self::spells::{Joining, Spells};
 use super::alerts::Print;
-use super::fields::{Contents, is_name};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
 pub const MOST_RULES: usize = 32;
-/// The longer signs come first.
-const SIGNS: [&str; 4] = [">=", "<=", ">", "<"];
-const BEFORE_THE_GAP: &str = " gap ";
-const LONGEST_STATED_GAP: Duration = Duration::from_secs(24 * 3600);
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Rule {
-    field: String,
-    sign: &'static str,
-    limit: f64,
-    /// By an operator's word, readings that meet the rule this far apart are one fire, unless a clear one parts them.
-    gap: Option<Duration>,
-}
-
-impl FromStr for Rule {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let read = |sign| {
-            let (field, limit) = text.split_once(sign)?;
-            let (limit, gap) =
-                limit.split_once(BEFORE_THE_GAP).map_or((limit, None), |(limit, gap)| (limit, Some(gap)));
-            let limit = limit.trim().parse().ok().filter(|limit: &f64| limit.is_finite())?;
-            let field = Some(field.trim()).filter(|field| is_name(field) && !field.contains(['<', '>', '=']))?;
-            Some((Self { field: field.into(), sign, limit, gap: None }, gap))
-        };
-        let advice =
-            || format!("{text:.80?} is no rule; give a field, one of > >= < <=, and a number, as in temp_c > 60");
-        let (rule, gap) = SIGNS.into_iter().find_map(read).ok_or_else(advice)?;
-        let read_gap = |gap: &str| {
-            let read = humantime::parse_duration(gap.trim()).ok();
-            let read = read.filter(|&gap| CLEAR_FOR < gap && gap <= LONGEST_STATED_GAP);
-            read.ok_or_else(|| {
-                format!("{gap:.80?} is no gap; give over 10m and at most 24h, as in temp_c > 60 gap 45m")
-            })
-        };
-        Ok(Self { gap: gap.map(read_gap).transpose()?, ..rule })
-    }
-}
-
-impl fmt::Display for Rule {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{} {} {}", self.field, self.sign, self.limit)?;
-        self.gap.map_or(Ok(()), |gap| write!(f, "{BEFORE_THE_GAP}{}", humantime::format_duration(gap)))
-    }
-}
-
-impl Rule {
-    /// The first value that meets the rule, or else any. A doubt about a comma matters only if it changes the verdict.
-    fn value_in(&self, contents: &Contents) -> Result<Option<f64>, &'static str> {
-        let all = contents.meanings_of(&self.field);
-        let is_met = |&value: &f64| self.is_met_by(value);
-        let met = all.iter().find(|meanings| meanings.iter().all(is_met));
-        if met.is_none() {
-            contents.check_all_read(&self.field)?;
-            if all.iter().flatten().any(is_met) {
-                return Err("its comma can be read in two ways, of which only one meets the rule");
-            }
-        }
-        Ok(met.or(all.first()).map(|&[decimal, _]| decimal))
-    }
-
-    fn excess_of(&self, value: f64) -> f64 {
-        if self.sign.starts_with('>') { value - self.limit } else { self.limit - value }
-    }
-
-    fn is_met_by(&self, value: f64) -> bool {
-        let is_beyond = if self.sign.starts_with('>') { value > self.limit } else { value < self.limit };
-        is_beyond || (self.sign.ends_with('=') && value == self.limit)
-    }
-}
 
 pub struct Rules {
     /// A rule's text is its name.
     texts: Table<String, ()>,
-    parsed: BTreeMap<String, Rule>,
+    thresholds: BTreeMap<String, Threshold>,
+    silences: Silences,
     spells: Table<(String, NodeId), Spells>,
     former: Table<(String, NodeId), FormerSpell>,
     /// The rules that came from other posts, with when they were added, until the readings since then are judged.
@@ -134,7 +64,6 @@ struct FormerSpell {
 impl Rules {
     pub fn load(saved: &[Row]) -> Result<Self> {
         let texts: Table<String, ()> = Table::load("rules", saved)?;
-        let parsed = texts.keys().filter_map(|text| Some((text.clone(), text.parse().ok()?))).collect();
         let mut spells: Table<_, Spells> = Table::load("bursts", saved)?;
         let mut former: Table<(String, NodeId), FormerSpell> = Table::load("spells", saved)?;
         for key in Vec::from_iter(former.keys().cloned()) {
@@ -146,12 +75,20 @@ impl Rules {
         }
         let (arrears, unread) = (Table::load("arrears", saved)?, Table::load("unread", saved)?);
         let given_way = Table::load("given_way", saved)?;
-        Ok(Self { texts, parsed, spells, former, arrears, unread, given_way })
+        let (thresholds, silences) = (BTreeMap::new(), Silences::load(saved)?);
+        let mut rules = Self { texts, thresholds, silences, spells, former, arrears, unread, given_way };
+        rules
+            .all()
+            .into_iter()
+            .filter_map(|text| Some((text.parse().ok()?, text)))
+            .for_each(|(rule, text)| rules.obey(text, rule));
+        Ok(rules)
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.texts.take_rows(which, out);
         self.spells.take_rows(which, out);
+        self.silences.take_rows(which, out);
         self.former.take_rows(which, out);
         self.arrears.take_rows(which, out);
         self.unread.take_rows(which, out);
@@ -166,8 +103,13 @@ impl Rules {
         self.texts.keys().cloned().collect()
     }
 
+    /// Whether no rule looks at readings.
     pub fn is_empty(&self) -> bool {
-        self.parsed.is_empty()
+        self.thresholds.is_empty()
+    }
+
+    pub fn thresholds(&self) -> &BTreeMap<String, Threshold> {
+        &self.thresholds
     }
 
     pub fn has(&self, text: &str) -> bool {
@@ -176,7 +118,14 @@ impl Rules {
 
     pub fn add(&mut self, rule: Rule) {
         self.texts.insert(rule.to_string(), ());
-        self.parsed.insert(rule.to_string(), rule);
+        self.obey(rule.to_string(), rule);
+    }
+
+    fn obey(&mut self, text: String, rule: Rule) {
+        match rule {
+            Rule::Threshold(threshold) => _ = self.thresholds.insert(text, threshold),
+            Rule::Silence(span) => self.silences.add(text, span),
+        }
     }
 
     /// The next reading that meets one of these rules raises an alert.
@@ -187,7 +136,8 @@ impl Rules {
 
     pub fn remove(&mut self, text: &String) -> Option<()> {
         self.forget_spells(|rule| rule == text);
-        self.parsed.remove(text);
+        self.thresholds.remove(text);
+        self.silences.remove(text);
         self.arrears.remove(text);
         self.unread.remove(text);
         self.texts.remove(text)

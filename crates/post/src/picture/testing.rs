@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::Delivery;
+use embermesh_api::{Delivery, Health};
 use embermesh_bundle::{NodeId, Role};
 
 use super::Picture;
@@ -59,4 +59,9 @@ pub fn reading(to: NodeId, seq: usize, age: Duration, body: &str) -> Delivery {
         name,
         may_be_older: false,
     }
+}
+
+pub fn health_via(next_hop: u32) -> Health {
+    let (version, store_percent, backlog, oldest_s, neighbours, gauges, awake_percent) = Default::default();
+    Health { version, store_percent, backlog, oldest_s, neighbours, gauges, via: Some(NodeId(next_hop)), awake_percent }
 }

@@ -8,15 +8,17 @@ use embermesh_bundle::{MessageId, NodeId, Wire};
 
 use super::fact::{Drawing, Fact, Fix, Key, Said, Standing, Start, Topic, Value};
 use crate::clock::Moment;
-use crate::picture::Picture;
 use crate::picture::alerts::Print;
 use crate::picture::nodes::{Heard, Place};
 use crate::picture::rules::Evidence;
+use crate::picture::{Excerpt, Picture};
 
 /// A sign of life is a fact of its own once it is this much later than any that the node's other facts give.
 const ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(20);
 /// A node that says where it is in every reading, and has not moved, has its place told this often.
 const SAME_PLACE_AGAIN_AFTER: Duration = Duration::from_secs(300);
+/// A lull that has moved by less is not told again.
+const SAME_LULL_WITHIN: Duration = Duration::from_secs(120);
 /// With the post's number added, a name is still short enough.
 const RENAMED_CHARACTERS: usize = 46;
 
@@ -156,6 +158,18 @@ impl Picture {
         }
     }
 
+    /// Tells the other posts that a clear reading came here `at`, `after` one that met the rule there.
+    ///
+    /// It goes as a reading under an alert's key, which a post of 0.6.0 passes on and does not show.
+    pub(crate) fn publish_lull(&mut self, rule: String, after: MessageId, at: Moment) {
+        let Some((me, _)) = self.ledger.me else { return };
+        let key = Key::Alert(Print::of(((me, rule.clone()), after)));
+        if self.ledger.get(&key).is_none_or(|told| told.at.since(at).max(at.since(told.at)) >= SAME_LULL_WITHIN) {
+            let said = Said { id: after, hops: 0, body: Excerpt { bytes: 0, text: Some(rule) } };
+            self.ledger.write(key, Value::Reading(said), at, None);
+        }
+    }
+
     /// Takes back an alert at every post. One that runs 0.5.0 goes on showing it.
     pub(crate) fn withdraw_alert(&mut self, print: Print, now: Moment) {
         self.alerts.withdraw(print);
@@ -273,6 +287,10 @@ impl Picture {
                 self.show(&Key::Acknowledgement(print), now);
                 self.judge(&alert, Evidence::Alert, None, now);
             }
+            (Key::Alert(_), Value::Reading(said)) => {
+                let lull = said.heard(fact, None);
+                self.judge(&lull, Evidence::Lull, Some(lull.body.text.as_deref().unwrap_or_default()), now);
+            }
             (&Key::Alert(print), Value::Removed) => match self.alerts.with_print(print) {
                 // The other post had not heard of an acknowledgement, and takes the alert back in.
                 Some((number, alert)) if !self.has_heirs(alert) => self.publish_alert(number, now),
@@ -330,7 +348,6 @@ mod tests {
     use embermesh_api::{Outcome, Report};
 
     use super::*;
-    use crate::picture::Excerpt;
     use crate::picture::alerts::{Acknowledger, MOST_ALERTS};
     use crate::picture::tasks::{MOST_TASKS, TaskState};
     use crate::shelf::Which;

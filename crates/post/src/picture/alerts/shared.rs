@@ -1,6 +1,7 @@
 //! What makes an alert the same one at every post.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use embermesh_bundle::{Class, MessageId, NodeId, Wire, wire_struct};
 use serde::{Deserialize, Serialize};
@@ -23,8 +24,14 @@ pub struct Acknowledger {
     pub name: Option<String>,
 }
 
+impl fmt::Display for Print {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
 impl Print {
-    fn of(what: impl Wire) -> Self {
+    pub(crate) fn of(what: impl Wire) -> Self {
         let digest = blake3::hash(&what.to_bytes());
         Self(std::array::from_fn(|index| digest.as_bytes()[index]))
     }

@@ -18,6 +18,12 @@ impl Nodes {
         }
         path.into_iter().skip(1).collect()
     }
+
+    /// The likely cause of a node's silence, unless that is the node itself: the last of the silent hops that follow it.
+    pub fn silent_on_the_way(&self, node: NodeId, is_silent: impl Fn(&Known) -> bool) -> Option<Known<'_>> {
+        self.get(node).filter(&is_silent)?;
+        self.path_of(node).into_iter().take_while(is_silent).last()
+    }
 }
 
 #[cfg(test)]

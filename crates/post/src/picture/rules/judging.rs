@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embermesh_bundle::{Class, MessageId};
 
 use super::Unread;
+use super::rule::Verdict;
 use super::spells::Joining;
 use crate::clock::Moment;
 use crate::picture::fields::Contents;
@@ -24,6 +25,12 @@ pub enum Evidence<'a> {
     Hearsay(&'a Contents),
     /// It has raised an alert, whose words are given as its body.
     Alert,
+    /// By this moment, another post had a clear reading of its source.
+    Lull,
+}
+
+pub(super) fn words_for(finding: &str, rule: &str) -> String {
+    format!("{finding} {BEFORE_A_RULE}{rule})")
 }
 
 fn names(alert: &Heard, rule: &str) -> bool {
@@ -36,13 +43,10 @@ pub fn words_of(parts: BTreeSet<String>) -> Excerpt {
     Excerpt { bytes: words.len() as u64, text: Some(words) }
 }
 
-/// Each rule that an alert's words name, with the value that met it.
-pub(super) fn verdicts_in(words: &str) -> Option<Vec<(&str, f64)>> {
-    let verdict = |part| {
-        let (finding, rule) = str::strip_suffix(part, ')')?.split_once(BEFORE_A_RULE)?;
-        Some((rule, finding.split_whitespace().next_back()?.parse().ok()?))
-    };
-    words.split(BETWEEN_RULES).map(verdict).collect()
+/// Each rule that an alert's words name, with what met it.
+pub(super) fn findings_in(words: &str) -> Option<Vec<(&str, &str)>> {
+    let finding = |part| str::strip_suffix(part, ')')?.split_once(BEFORE_A_RULE).map(|(finding, rule)| (rule, finding));
+    words.split(BETWEEN_RULES).map(finding).collect()
 }
 
 impl Picture {
@@ -53,48 +57,62 @@ impl Picture {
             return;
         }
         let (mut due, mut has_spare) = (BTreeMap::<MessageId, (Moment, BTreeSet<String>)>::new(), false);
-        for (text, rule) in self.rules.parsed.iter().filter(|(text, _)| only.is_none_or(|only| only == *text)) {
+        let mut lulls = Vec::new();
+        for (text, rule) in self.rules.thresholds.iter().filter(|(text, _)| only.is_none_or(|only| only == *text)) {
             let key = (text.clone(), node);
             let spells = self.rules.spells.edit_unsaved_or_default(key.clone());
+            let is_shared = rule.gap.is_some() && self.nodes.has_several_posts();
             let joining = match rule.gap {
+                Some(gap) if is_shared => Joining::WithinUnlessMissing(gap),
                 Some(gap) => Joining::Within(gap),
                 None if self.nodes.has_several_posts() => Joining::Never,
                 None => Joining::ByNumber,
             };
-            let mut matters = true;
+            let (mut matters, mut is_worth_keeping) = (true, false);
             match evidence {
                 Evidence::Alert if names(reading, text) => spells.note_met(id, at, None, Some(id), now),
                 Evidence::Alert => continue,
+                Evidence::Lull => _ = spells.note_clear(at, joining),
                 Evidence::Own { contents, .. } | Evidence::Hearsay(contents) => {
                     let is_own = matches!(evidence, Evidence::Own { .. });
-                    match rule.value_in(contents) {
-                        Ok(Some(value)) if rule.is_met_by(value) => {
-                            if is_own {
+                    match rule.verdict_on(contents) {
+                        Verdict::Met(values) => {
+                            if is_own || rule.gap.is_some() {
                                 spells.note_in_run(id, reading.body.bytes);
                             }
-                            spells.note_met(id, at, is_own.then_some(value), None, now);
+                            spells.note_met(id, at, is_own.then_some(values), None, now);
                         }
-                        Err(cause) if is_own => {
+                        Verdict::Unread(cause) if is_own => {
                             let before = self.rules.unread.get(text);
                             let count = before.map_or(1, |before| before.count + u64::from(before.last != id));
                             self.rules.unread.insert(text.clone(), Unread { count, last: id, cause: cause.into() });
                         }
-                        Ok(None) if rule.gap.is_some() => matters = false,
+                        Verdict::Lacking if rule.gap.is_some() => {
+                            spells.note_in_run(id, reading.body.bytes);
+                            matters = is_shared && spells.may_go_on_to(at, joining);
+                        }
                         // A sensor may leave the field out when all is well, and another post tells only the beginning
                         // of a text. A doubt must not hide the next fire.
-                        Ok(_) | Err(_) => matters = spells.note_clear(at, joining),
+                        _ => {
+                            matters = spells.note_clear(at, joining);
+                            is_worth_keeping = is_own && is_shared && spells.note_own_clear(at);
+                        }
                     }
                 }
             }
             for peak in spells.settle(now, joining, &mut has_spare) {
-                let words = format!("{} is {} {BEFORE_A_RULE}{text})", rule.field, peak.value);
+                let words = words_for(&rule.finding(peak.values()), text);
                 due.entry(peak.id).or_insert((peak.at, BTreeSet::new())).1.insert(words);
             }
+            if is_shared {
+                lulls.extend(spells.lulls_to_tell().map(|(after, at)| (text.clone(), after, at)));
+            }
             // Most readings are clear and long after any fire, and are not worth a write for each rule.
-            if matters && !spells.is_empty() {
+            if is_worth_keeping || (matters && !spells.is_empty()) {
                 self.rules.spells.edit(&key);
             }
         }
+        lulls.into_iter().for_each(|(rule, after, at)| self.publish_lull(rule, after, at));
         for (its_id, (at, words)) in due {
             let place = reading.place.filter(|_| its_id == id).or_else(|| self.nodes.place_at(node, at));
             let (prior_age_s, body) = (reading.prior_age_s.filter(|_| its_id == id), words_of(words));

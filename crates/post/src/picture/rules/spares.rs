@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::judging::{Evidence, verdicts_in};
-use super::{Rule, Rules};
+use super::judging::{Evidence, findings_in};
+use super::{Rules, Threshold};
 use crate::clock::Moment;
 use crate::picture::Picture;
 use crate::picture::alerts::{Alert, MOST_ALERTS, Print};
@@ -36,10 +36,10 @@ struct Gravity {
 /// For each of its rules. It is empty for an alert that may not give way.
 fn gravities(alert: &Alert) -> Vec<(&str, Gravity)> {
     let (id, words) = (alert.heard.id, alert.heard.body.text.as_deref());
-    let verdicts = words.filter(|_| id.flow.class == Class::Reading && !alert.acknowledged).and_then(verdicts_in);
-    let gravity = |(text, value)| {
-        let rule: Rule = str::parse(text).ok()?;
-        Some((text, Gravity { excess: rule.excess_of(value), earliness: Reverse(id) }))
+    let verdicts = words.filter(|_| id.flow.class == Class::Reading && !alert.acknowledged).and_then(findings_in);
+    let gravity = |(text, finding)| {
+        let rule: Threshold = str::parse(text).ok()?;
+        Some((text, Gravity { excess: rule.excess_in(finding)?, earliness: Reverse(id) }))
     };
     verdicts.and_then(|all| all.into_iter().map(gravity).collect()).unwrap_or_default()
 }
@@ -69,7 +69,12 @@ impl Picture {
                 }
             }
         }
+        let has_a_gap = |(rule, _): &(&str, _)| self.rules.thresholds.get(*rule).is_some_and(|it| it.gap.is_some());
         let as_spare = |alert: &Alert| {
+            // A clear reading may yet part the spell, and only the post that judged an alert can raise it again.
+            if alert.is_hearsay && gravities(alert).iter().any(has_a_gap) {
+                return None;
+            }
             let heir_for = |(rule, own)| Some(gravest.get(&spell_of(rule, alert)?).filter(|heir| heir.0 > own)?.2);
             let heirs = gravities(alert).into_iter().map(heir_for).collect::<Option<Vec<_>>>()?;
             let (heard, &Alert { possible_repeat, is_hearsay, .. }) = (alert.heard.clone(), alert);

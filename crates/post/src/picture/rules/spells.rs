@@ -8,6 +8,7 @@ use std::time::Duration;
 use embermesh_bundle::{MessageId, pieces_in};
 use serde::{Deserialize, Serialize};
 
+use super::rule::{MOST_CONDITIONS, Values};
 use crate::clock::Moment;
 
 /// A value that hovers at its threshold raises no new alert until it has stayed clear of it for this long.
@@ -29,6 +30,8 @@ pub enum Joining {
     ByNumber,
     /// If they are no further apart than the rule says.
     Within(Duration),
+    /// The same, unless the numbers of readings for any post show one between them that may have gone to another.
+    WithinUnlessMissing(Duration),
 }
 
 impl Joining {
@@ -36,7 +39,7 @@ impl Joining {
         match self {
             Self::Never => Duration::ZERO,
             Self::ByNumber => LONGEST_GAP,
-            Self::Within(gap) => gap,
+            Self::Within(gap) | Self::WithinUnlessMissing(gap) => gap,
         }
     }
 }
@@ -47,7 +50,10 @@ pub struct Spells {
     bursts: Vec<Burst>,
     /// Of readings that are clear of the rule.
     lulls: Stretches,
-    /// Consecutive readings that meet the rule, by the first and the number after the last. The `runs` that 0.6.0 saved
+    /// Of those that came to this post, under a rule with a gap.
+    #[serde(default)]
+    own_lulls: Stretches,
+    /// Consecutive readings that are not clear, by the first and the number after the last. The `runs` that 0.6.0 saved
     /// are of no use, since they take in readings without the field.
     #[serde(default, rename = "met_runs")]
     runs: Vec<(MessageId, u64)>,
@@ -97,7 +103,16 @@ struct Burst {
 pub struct Peak {
     pub id: MessageId,
     pub at: Moment,
-    pub value: f64,
+    value: f64,
+    /// Those of the rule's later conditions.
+    #[serde(default)]
+    more: [f64; MOST_CONDITIONS - 1],
+}
+
+impl Peak {
+    pub fn values(self) -> Values {
+        std::array::from_fn(|index| index.checked_sub(1).map_or(self.value, |index| self.more[index]))
+    }
 }
 
 impl Spells {
@@ -106,14 +121,21 @@ impl Spells {
     }
 
     /// Notes a reading that meets the rule. It is merged with its neighbours by [`Self::settle`].
-    pub fn note_met(&mut self, id: MessageId, at: Moment, value: Option<f64>, alert: Option<MessageId>, noted: Moment) {
-        let peak = value.map(|value| Peak { id, at, value });
+    pub fn note_met(
+        &mut self,
+        id: MessageId,
+        at: Moment,
+        values: Option<Values>,
+        alert: Option<MessageId>,
+        noted: Moment,
+    ) {
+        let peak = values.map(|[value, more @ ..]| Peak { id, at, value, more });
         let index = self.bursts.partition_point(|burst| burst.first <= (at, id));
         let continues = self.bursts.get(index).is_some_and(|next| next.continues);
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert, noted });
     }
 
-    /// Notes a reading that meets the rule, and whose number shows which readings came before and after it.
+    /// Notes a reading that is not clear, and whose number shows which readings came before and after it.
     pub fn note_in_run(&mut self, id: MessageId, bytes: u64) {
         let (mut first, mut end) = (id, id.seq.saturating_add(pieces_in(bytes as _)));
         self.runs.retain(|&(its_first, its_end)| {
@@ -134,7 +156,29 @@ impl Spells {
         if (1..self.bursts.len()).contains(&next) && self.bursts[next - 1].last.0 < at {
             self.bursts[next].continues = false;
         }
+        self.may_go_on_to(at, joining)
+    }
+
+    pub fn may_go_on_to(&self, at: Moment, joining: Joining) -> bool {
         self.bursts.last().is_some_and(|burst| at.since(burst.last.0) <= joining.longest_gap())
+    }
+
+    /// Returns whether it is worth a save, as the first in its ten minutes.
+    pub fn note_own_clear(&mut self, at: Moment) -> bool {
+        let period = |at: Moment| u128::from(at.0) / CLEAR_FOR.as_millis();
+        let is_news = !self.own_lulls.0.iter().any(|&(from, to)| (period(from)..=period(to)).contains(&period(at)));
+        self.own_lulls.note(at);
+        is_news
+    }
+
+    /// For each burst that only other posts have judged, its last reading, and when this post next had a clear one. The
+    /// other post then raises an alert for its next burst, and so is told of the lull after that.
+    pub fn lulls_to_tell(&self) -> impl Iterator<Item = (MessageId, Moment)> {
+        self.bursts.iter().filter(|burst| burst.peak.is_none()).filter_map(|&Burst { last: (at, id), .. }| {
+            let &(from, to) = self.own_lulls.0.iter().find(|&&(_, to)| at < to)?;
+            // Within ten minutes of the burst, it may lie inside what the other post knows of that.
+            Some((id, at.plus(CLEAR_FOR).clamp(from, to)))
+        })
     }
 
     /// Leaves each spell with one alert. Returns the readings that must raise one, and sets `has_spare` if any had several.
@@ -151,8 +195,13 @@ impl Spells {
         });
         for next in 1..self.bursts.len() {
             let ((from, one), (to, other)) = (self.bursts[next - 1].last, self.bursts[next].first);
+            let needs_no_numbers = match joining {
+                Joining::Within(_) => true,
+                Joining::WithinUnlessMissing(_) => one.flow != other.flow || !one.flow.is_for_any_post(),
+                Joining::Never | Joining::ByNumber => false,
+            };
             self.bursts[next].continues |= to.since(from) <= joining.longest_gap()
-                && (matches!(joining, Joining::Within(_)) || self.are_in_one_run([one, other]))
+                && (needs_no_numbers || self.are_in_one_run([one, other]))
                 && !self.lulls.any_between(from, to);
         }
         let mut due = Vec::new();

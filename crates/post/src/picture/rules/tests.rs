@@ -1,10 +1,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use embermesh_bundle::Role;
+
+use super::rule::Condition;
 use super::*;
 use crate::picture::Picture;
 use crate::picture::alerts::Acknowledger;
-use crate::picture::testing::{Dice, NOW, post_among, reading};
+use crate::picture::fields::Contents;
+use crate::picture::testing::{Dice, NOW, health_via, post_among, reading};
 
 const LAST_MINUTE: u64 = 5000;
 
@@ -261,9 +265,111 @@ fn a_clear_reading_at_another_post_parts_two_fires_within_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "a fire is hidden")]
 fn a_clear_reading_at_a_post_that_was_apart_parts_two_fires_within_a_gap() {
     assert_eq!(minutes_of_alerts_under_a_gap(false), [[0, 30]; 2], "a fire is hidden");
+}
+
+#[test]
+fn no_fire_is_hidden_under_a_gap_whichever_posts_had_its_clear_readings() {
+    for seed in 0..1000 {
+        let (mut dice, mut sent, mut fires, mut was_hot) = (Dice::new(seed), [0; 3], Vec::new(), false);
+        let mut posts = [1, 3].map(|number| post_with("t>60 gap 45m", &[1, 3], number, &[]));
+        for minute in (0..16).map(|turn| 15 * turn) {
+            let (post, body) = (dice.below(2), dice.pick(&["t=70", "t=90", "t=20", "battery=5"]));
+            let (flow, to) = if seed % 2 == 0 { (2, NodeId::ANY_POST) } else { (post, NodeId([1, 3][post])) };
+            hear_for(to, &mut posts[post], sent[flow], minute, body);
+            sent[flow] += 1;
+            match (body, fires.last_mut()) {
+                ("battery=5", _) => {}
+                ("t=20", _) => was_hot = false,
+                (_, Some((_, last))) if was_hot && minute - *last <= 45 => *last = minute,
+                _ => {
+                    fires.push((minute, minute));
+                    was_hot = true;
+                }
+            }
+            let [one, other] = &mut posts;
+            (dice.below(6) == 0).then(|| one.exchange_with(other, NOW));
+        }
+        let [mut one, mut other] = posts;
+        (0..10).for_each(|_| one.exchange_with(&mut other, NOW));
+        let minutes = minutes_of_alerts(&one);
+        let has_an_alert = |fire: &(u64, u64)| minutes.iter().any(|it| (fire.0..=fire.1).contains(it));
+        assert!(fires.iter().all(has_an_alert), "seed {seed}: {fires:?} have {minutes:?}");
+        assert_eq!(shown(&one), shown(&other), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_sensors_fire_has_one_alert_under_a_gap_if_one_post_has_all_its_readings() {
+    let mut picture = post_with("t>60 gap 45m", &[1, 3], 1, &[]);
+    for seq in 0..12 {
+        hear_for(NodeId::ANY_POST, &mut picture, seq, 15 * seq as u64, ["t=95", "battery=80"][seq % 2]);
+        picture.rules = Rules::load(&picture.take_rows(Which::All)).unwrap();
+    }
+    assert_eq!(minutes_of_alerts(&picture), [0]);
+}
+
+fn words_of_alerts(picture: &Picture) -> Vec<(u32, &str)> {
+    let all = picture.alerts.newest_first().map(|(_, alert)| &alert.heard);
+    all.map(|heard| (heard.id.flow.source.0, heard.body.text.as_deref().unwrap())).collect()
+}
+
+#[test]
+fn a_rule_with_several_conditions_is_met_only_by_a_reading_that_meets_them_all() {
+    let mut picture = post_with("t>50 and rh<15", &[], 1, &[]);
+    for (seq, body) in ["t=70 rh=40", "t=20 rh=5", "t=70", "rh=5", "t=20 rh=5%", "t=70 rh=5%"].iter().enumerate() {
+        hear(&mut picture, seq, 20 * seq as u64, body);
+    }
+    assert_eq!((words_of_alerts(&picture), picture.rules.unread["t > 50 and rh < 15"].count), (vec![], 1));
+    hear(&mut picture, 6, 200, "rh=12.5 t=61");
+    assert_eq!(words_of_alerts(&picture), [(2, "t is 61 and rh is 12.5 (rule: t > 50 and rh < 15)")]);
+}
+
+/// Sensors 3 to 5 reach the post through sensor 2, and sensor 6 directly. Each reports every minute in which it `is_up`.
+fn watched_for_silence(minutes: u64, is_up: impl Fn(u32, u64) -> bool) -> Picture {
+    let roles = (1..=6).map(|node| (NodeId(node), if node == 1 { Role::Post } else { Role::Sensor }));
+    let mut picture = Picture::load(roles, &[], &[]).unwrap();
+    picture.rules.add("silent 10m".parse().unwrap());
+    for minute in 0..minutes {
+        let now = NOW.plus(Duration::from_secs(60 * minute));
+        for node in (2..=6).filter(|&node| is_up(node, minute)) {
+            let mut one = reading(NodeId(1), minute as usize, Duration::ZERO, "t=20");
+            one.id.flow.source = NodeId(node);
+            picture.nodes.hear_health(one.id, now, &health_via(if (3..=5).contains(&node) { 2 } else { 1 }));
+            picture.hear(&one, false, now);
+        }
+        picture.judge_silences(NodeId(1), NOW, now);
+    }
+    picture
+}
+
+#[test]
+fn each_silence_of_a_sensor_has_one_alert() {
+    let picture = watched_for_silence(200, |node, minute| node != 4 || minute < 20 || (60..65).contains(&minute));
+    assert_eq!(words_of_alerts(&picture), [(4, "its readings have stopped (rule: silent 10m)"); 2]);
+    assert_eq!(words_of_alerts(&watched_for_silence(60, |node, minute| node != 4 || minute % 9 == 0)), []);
+}
+
+#[test]
+fn a_silent_relay_has_one_alert_for_all_behind_it_and_they_have_time_to_come_back() {
+    let is_up = |node, minute| match node {
+        2 => !(20..60).contains(&minute),
+        3 => minute < 18,
+        4 | 5 => !(19..63).contains(&minute),
+        _ => true,
+    };
+    let relay = (2, "it is silent, and so are 3 sensors behind it (rule: silent 10m)");
+    assert_eq!(words_of_alerts(&watched_for_silence(62, is_up)), [relay]);
+    let alone = (3, "its readings have stopped (rule: silent 10m)");
+    assert_eq!(words_of_alerts(&watched_for_silence(90, is_up)), [alone, relay]);
+}
+
+#[test]
+fn a_post_counts_no_silence_for_which_it_was_off() {
+    let (mut picture, back) = (watched_for_silence(5, |_, _| true), NOW.plus(Duration::from_secs(86_400)));
+    picture.judge_silences(NodeId(1), back, back.plus(Duration::from_secs(590)));
+    assert_eq!(words_of_alerts(&picture), []);
 }
 
 #[test]
@@ -394,7 +500,7 @@ fn a_reading_that_a_rule_cannot_read_is_counted() {
 
 #[test]
 fn a_rule_reads_a_name_in_other_capitals_unless_the_reading_has_its_own_spelling_too() {
-    let rule: Rule = "in.temp_c > 60".parse().unwrap();
+    let rule = Condition::read("in.temp_c > 60").unwrap();
     let value = |body: &[u8]| rule.value_in(&Contents::of(body, body.len() as u64));
     for body in [&br#"{"In": {"Temp_C": 99}}"#[..], b"IN.TEMP_C=20 In.Temp_C=99", b"\xa1\x62in\xa1\x66Temp_C\x18\x63"] {
         assert_eq!(value(body), Ok(Some(99.0)));
@@ -507,7 +613,7 @@ fn a_sample_that_cannot_be_read_is_counted_beside_one_that_can() {
 
 #[test]
 fn so_is_one_in_cbor_or_beyond_what_the_post_reads() {
-    let rule: Rule = "t > 60".parse().unwrap();
+    let rule = Condition::read("t > 60").unwrap();
     let cbor = b"\xa1\x61t\x14\xa1\x61t\x6395C";
     assert!(rule.value_in(&Contents::of(cbor, cbor.len() as u64)).is_err());
     assert!(rule.value_in(&Contents::of(b"t=20\nt=21\nt=", 100)).is_err());
@@ -519,7 +625,7 @@ fn so_is_one_in_cbor_or_beyond_what_the_post_reads() {
 
 #[test]
 fn no_later_sample_in_cbor_is_passed_over() {
-    let rule: Rule = "t > 60".parse().unwrap();
+    let rule = Condition::read("t > 60").unwrap();
     let value_in = |cbor: &[u8]| rule.value_in(&Contents::of(cbor, cbor.len() as u64));
     assert_eq!(value_in(b"\xa1\x61t\x14\n\xa1\x61t\x18\x5f\n"), Ok(Some(95.0)), "one on each line");
     assert_eq!(value_in(b"\xa2\x61t\x18\x5f\x61t\x14"), Ok(Some(95.0)), "a repeated name");
@@ -566,6 +672,13 @@ fn a_rule_has_one_spelling_and_nonsense_is_refused() {
     assert_eq!(" wind.mps>=1.50e1 ".parse::<Rule>().unwrap().to_string(), "wind.mps >= 15");
     assert_eq!("gap>1 gap 90min".parse::<Rule>().unwrap().to_string(), "gap > 1 gap 1h 30m");
     assert_eq!("air gap > 1".parse::<Rule>().unwrap().to_string(), "air gap > 1");
+    for text in ["air and gap > 1 and wind gap and < 2 gap 1h", "silent 45m", "silent hours > 3"] {
+        assert_eq!(text.parse::<Rule>().unwrap().to_string(), text);
+    }
+    for text in ["t > 6 and", "t > 6 and 7", "t > 6 or r < 2", "t > 6 gap 1h and r", "silent", "silent 1s", "silent 9"]
+    {
+        assert!(text.parse::<Rule>().is_err(), "{text}");
+    }
     for text in ["t > 6 gap", "t > 6 gap 20", "t > 6 gap 10m", "t > 6 gap 2d"] {
         assert!(text.parse::<Rule>().is_err(), "{text}");
     }

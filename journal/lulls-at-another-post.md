@@ -1,0 +1,21 @@
+# Clear readings at another post
+
+## The problem
+
+Under a rule with a gap, hot readings within the gap are one fire unless a clear one parts them. Posts share only a node's latest reading. So if the clear one went to a
+post that was apart, the second fire had no alert, then or later.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Join no readings while any post is out of reach. Not built. | One of twelve posts is often away, so a gap would seldom work. A clear reading that a drone brings late stays unknown too. |
+| Share every clear reading. Not built. | It puts the whole fleet's readings among the alerts, which cross narrow links first. |
+| **Let a missing number part them,** in a flow for any post. | The second fire has its alert at once, with the posts still apart. It does nothing for `best_post`, whose flows have no holes. |
+| **Tell one clear reading for each burst that only another post has judged.** | The other post then raises the next alert, which brings the next lull, and so on. A sensor that keeps to one post costs nothing. |
+
+Both of the last two are in. A lull goes as a reading under an alert's key, since a post of 0.6.0 would refuse a whole packet with a new kind of fact.
+
+A lost or late reading for any post now repeats an alert, which is withdrawn if the reading comes.
+
+**Tests.** `no_fire_is_hidden_under_a_gap_whichever_posts_had_its_clear_readings` plays 1,000 seeds of both kinds of flow.
