@@ -171,13 +171,14 @@ impl Spells {
         is_news
     }
 
-    /// For each burst that only other posts have judged, its last reading, and when this post next had a clear one. The
-    /// other post then raises an alert for its next burst, and so is told of the lull after that.
+    /// When this post first had a clear reading after each burst, with the last reading that met the rule before that.
+    /// Another post then raises an alert for its next burst, and so is told of the lull after that one too.
     pub fn lulls_to_tell(&self) -> impl Iterator<Item = (MessageId, Moment)> {
-        self.bursts.iter().filter(|burst| burst.peak.is_none()).filter_map(|&Burst { last: (at, id), .. }| {
+        self.bursts.iter().enumerate().filter_map(|(index, &Burst { last: (at, id), .. })| {
             let &(from, to) = self.own_lulls.0.iter().find(|&&(_, to)| at < to)?;
-            // Within ten minutes of the burst, it may lie inside what the other post knows of that.
-            Some((id, at.plus(CLEAR_FOR).clamp(from, to)))
+            // Within ten minutes of the burst, it may lie inside what another post knows of that.
+            let lull = at.plus(CLEAR_FOR).clamp(from, to);
+            self.bursts.get(index + 1).is_none_or(|next| lull < next.first.0).then_some((id, lull))
         })
     }
 
