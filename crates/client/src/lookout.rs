@@ -3,9 +3,12 @@
 use std::time::{Duration, Instant};
 
 use embermesh_api::{
-    Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Reply, Request, Sighting, Vantage, View, Watch,
+    Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request, Sighting, Vantage, View, Watch,
 };
 use embermesh_bundle::MessageId;
+
+use crate::owner::unexpected;
+use crate::{Error, Owner};
 
 const VIEW_ENTRIES: usize = 500;
 /// Half of what the node puts in one view at most.
@@ -50,20 +53,25 @@ impl Lookout {
 
     /// The next messages that `is_wanted`. The node first learns that they are in hand, so it never calls them expired.
     ///
-    /// `position` is the `next` of the owner's latest read, which took no entries. `None` if the node did not answer.
-    pub async fn next<F: Future<Output = Option<Reply>>>(
+    /// `position` is the `next` of the owner's latest read, which took no entries.
+    pub async fn next(
         &mut self,
-        node: impl Fn(Request) -> F,
-        (owner, position): (Reader, Position),
+        owner: &impl Owner,
+        position: Position,
         wait: Duration,
         is_wanted: impl Fn(&Delivery) -> bool,
-    ) -> Option<Vec<Delivery>> {
+    ) -> Result<Vec<Delivery>, Error> {
         let begins_again = self.look_again_at.take_if(|at| self.is_at_end && *at <= Instant::now()).is_some();
         // From further back, a watch would show what has been acknowledged.
         let is_ahead = |vantage: &Vantage| position.having_seen(*vantage).is_some_and(|seen| seen != position);
         let from = self.vantage.filter(is_ahead).filter(|_| !begins_again);
         let request = if self.sees_only_urgent { Request::WatchUrgent } else { Request::WatchInbox };
-        let watch = |max_entries, wait| node(request(Watch { from, max_entries, wait }));
+        let watch = |wait| async move {
+            match owner.call(request(Watch { from, max_entries: VIEW_ENTRIES, wait })).await? {
+                Reply::InboxView(view) => Ok(view),
+                other => Err(unexpected(other)),
+            }
+        };
         let wanted = |view: View<Sighting>| -> Vec<_> {
             let messages = view.items.into_iter().filter(|(seen, _)| !seen.is_acknowledged).filter_map(|(seen, _)| {
                 match seen.entry {
@@ -74,7 +82,7 @@ impl Lookout {
             messages.filter(&is_wanted).collect()
         };
 
-        let Reply::InboxView(view) = watch(VIEW_ENTRIES, wait).await? else { return None };
+        let view = watch(wait).await?;
         let (next, is_at_end) = (view.next, is_short(&view));
         let seen = view.items.last().filter(|_| self.sees_only_urgent).map_or(next, |&(_, after)| after);
         let ended =
@@ -85,15 +93,18 @@ impl Lookout {
         self.ended = ended.collect();
         let mut messages = wanted(view);
         if !messages.is_empty() {
-            let read = Read { from: Some(position.having_seen(seen)?), max_entries: 0, wait: Duration::ZERO };
-            let Reply::Inbox(_) = node(Request::ReadInboxAs(owner, read)).await? else { return None };
+            let seen = position.having_seen(seen).ok_or_else(|| Error::BadReply("it has restarted".into()))?;
+            let read = Read { from: Some(seen), max_entries: 0, wait: Duration::ZERO };
+            match owner.call(Request::ReadInboxAs(owner.reader(), read)).await? {
+                Reply::Inbox(_) => {}
+                other => return Err(unexpected(other)),
+            }
             // One of them may have expired meanwhile.
-            let Reply::InboxView(view) = watch(VIEW_ENTRIES, Duration::ZERO).await? else { return None };
-            let alive = wanted(view);
+            let alive = wanted(watch(Duration::ZERO).await?);
             messages.retain(|message| alive.iter().any(|it| it.id == message.id));
         }
         (self.vantage, self.is_at_end) = (Some(next), is_at_end);
-        Some(messages)
+        Ok(messages)
     }
 }
 

@@ -26,11 +26,30 @@ const REWRITE_AFTER_BYTES: usize = 256 << 10;
 /// Begins the last field of a line, which is a checksum of all before it. The lines of 0.3.0 have none.
 const SUM_FIELD: &str = ",\"sum\":";
 
+/// Where a record's lines are kept. Each call returns once its bytes would survive a crash.
+pub trait RecordFile: Send + Sync {
+    /// Returns false if there is no file to append to.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<bool>;
+    /// A crash leaves either the old bytes or the new.
+    fn replace(&mut self, bytes: &[u8]) -> io::Result<()>;
+}
+
+impl RecordFile for PathBuf {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<bool> {
+        let Ok(mut file) = File::options().append(true).open(self) else { return Ok(false) };
+        file.write_all(bytes).and_then(|()| file.sync_data()).map(|()| true)
+    }
+
+    fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
+        Draft::holding(self, 0o600, bytes)?.keep()
+    }
+}
+
 /// Keeps the record in a file, which must not be lost with the node's data folder.
 ///
 /// Use [`Recorder::read`] in place of [`Client::inbox`], and call [`Recorder::save`] just before you store a position.
 pub struct Recorder {
-    path: PathBuf,
+    file: Box<dyn RecordFile>,
     /// The older and the newer. Each one's `covers` is how long it was being filled with no entry missed, or `None` if
     /// that was since the node's first entry.
     halves: [Record; 2],
@@ -81,9 +100,14 @@ impl Recorder {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             text => text?,
         };
+        Ok(Self::resume(Box::new(path), &text))
+    }
+
+    /// Goes on from the `text` that `file` has.
+    pub fn resume(file: Box<dyn RecordFile>, text: &[u8]) -> Self {
         let (halves, place, served) = ([begun_now(), begun_now()], Place::default(), VecDeque::new());
         let mut recorder = Self {
-            path,
+            file,
             halves,
             last_save: Record::default(),
             place,
@@ -117,7 +141,7 @@ impl Recorder {
         }
         recorder.file_bytes_left =
             REWRITE_AFTER_BYTES.checked_sub(appended_bytes).filter(|_| is_sound && !has_cut && !text.is_empty());
-        Ok(recorder)
+        recorder
     }
 
     /// For a reader that gives way to any application unasked. A disk that was lost while it was not running may have
@@ -278,9 +302,8 @@ impl Recorder {
     fn append(&mut self, line: String) -> io::Result<()> {
         // After a failure the file may end in part of a line.
         let bytes_left = self.file_bytes_left.take().and_then(|left| left.checked_sub(line.len()));
-        match bytes_left.map(|_| File::options().append(true).open(&self.path)) {
-            Some(Ok(mut file)) => file.write_all(line.as_bytes()).and_then(|()| file.sync_data())?,
-            _ => self.rewrite()?,
+        if bytes_left.is_none() || !self.file.append(line.as_bytes())? {
+            self.rewrite()?;
         }
         self.file_bytes_left = bytes_left.or(Some(REWRITE_AFTER_BYTES));
         Ok(())
@@ -307,7 +330,7 @@ impl Recorder {
         }
         let before = Place { next: self.place.from, ..self.place.clone() };
         let [older, newer] = [0, 1].map(|half| line(half, &before, &self.halves[half]));
-        Draft::holding(&self.path, 0o600, (older + &newer + &self.line_of_last_save()).as_bytes())?.keep()
+        self.file.replace((older + &newer + &self.line_of_last_save()).as_bytes())
     }
 
     fn line_of_last_save(&self) -> String {

@@ -1,6 +1,5 @@
 //! Finding the messages in the inbox that the spool lacks, wherever they wait, and spooling those that it has room for.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use embermesh_client::{Error, Lookout, json};
 use tokio::time::sleep;
 
 use super::inbox::Inbox;
-use super::{PAGE_ENTRIES, RETRY, owner};
+use super::{PAGE_ENTRIES, RETRY};
 use crate::agent::Agent;
 use crate::bp::FIRST_BYTE;
 
@@ -99,7 +98,6 @@ impl Inbox<'_> {
     }
 
     pub(super) async fn wait_for_news(&self, position: Position) {
-        let call = |request| async { self.client.call(request).await.ok() };
         let (mut front, before) = (self.search.front.clone(), self.gateway.with(|agent| agent.passed_on().count()));
         let has_room =
             |agent: &Agent| self.search.backlogs.iter().any(|(kind, it)| it.awaits_room && kind.has_room(agent));
@@ -107,8 +105,8 @@ impl Inbox<'_> {
         let before = if self.is_refused { before } else { 0 };
         let has_news = |agent: &mut Agent| (agent.passed_on().nth(before).is_some() || has_room(agent)).then_some(());
         tokio::select! {
-            shown = front.next(call, (owner(), position), RETRY, |_| false) => {
-                if shown.is_none() {
+            shown = front.next(self, position, RETRY, |_| false) => {
+                if shown.is_err() {
                     sleep(RETRY).await;
                 }
             }
@@ -159,24 +157,15 @@ impl Inbox<'_> {
         position: Position,
         only: Option<Kind>,
     ) -> Result<BTreeSet<Kind>, Error> {
-        let (gateway, client) = (self.gateway, self.client);
-        let (asked, failure) = (Cell::new(gateway.now()), Cell::new(None));
-        let call = |request| async {
-            asked.set(gateway.now());
-            client.call(request).await.map_err(|error| failure.set(Some(error))).ok()
-        };
+        let (gateway, asked) = (self.gateway, self.gateway.now());
         let is_wanted = |message: &Delivery| {
             gateway.with(|agent| {
                 only.is_none_or(|kind| kind == Kind::of(message.id, agent)) && agent.wants_from(message).is_some()
             })
         };
-        let Some(found) = lookout.next(call, (owner(), position), Duration::ZERO, is_wanted).await else {
-            return Err(failure
-                .take()
-                .unwrap_or(Error::BadReply("it refused a look at the inbox, or has restarted".into())));
-        };
-        self.disclaim(lookout.ended().to_vec()).await?;
-        self.take_found(found, asked.get()).await
+        let found = lookout.next(self, position, Duration::ZERO, is_wanted).await?;
+        self.give_up(lookout.ended().to_vec()).await?;
+        self.take_found(found, asked).await
     }
 
     /// The node showed these no earlier than `asked`. Returns the kinds that had no room.

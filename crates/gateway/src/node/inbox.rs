@@ -2,16 +2,17 @@
 //!
 //! Messages leave in any order. Those at the head are acknowledged by the position, and the others by their ids.
 
+use std::io;
 use std::time::Duration;
 
-use embermesh_api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request};
+use embermesh_api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Record, Reply, Request};
 use embermesh_bundle::{Class, Instant, MessageId};
-use embermesh_client::{Client, Error, Recorder};
+use embermesh_client::{Client, Error, Owner, Recorder, Settled};
 use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
 
 use super::finding::Search;
-use super::{RETRY, learn_the_time, next_read, owner};
+use super::{PAGE_ENTRIES, RETRY, learn_the_time, next_read, owner};
 use crate::Gateway;
 use crate::agent::Log;
 
@@ -31,6 +32,32 @@ pub struct Inbox<'a> {
     pub(super) is_refused: bool,
     clocks_heard: Option<Instant>,
     has_taken_over: bool,
+}
+
+impl Owner for Inbox<'_> {
+    fn reader(&self) -> Reader {
+        owner()
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Error> {
+        self.client.call(request).await
+    }
+
+    async fn position(&self) -> Option<Position> {
+        next_read(self.gateway, Log::Inbox).await.from
+    }
+
+    async fn store(&self, position: Position) {
+        self.gateway.with(|agent| agent.set_position(Log::Inbox, position));
+    }
+
+    async fn record(&self, work: impl FnOnce(&mut Recorder) -> io::Result<()>) -> Result<(), Error> {
+        work(&mut *self.recorder.lock().await).map_err(Error::Local)
+    }
+
+    async fn show_page(&self, from: Option<Position>, page: &Page<Entry>) -> Option<Record> {
+        self.recorder.lock().await.handle_page(from, page)
+    }
 }
 
 impl<'a> Inbox<'a> {
@@ -56,7 +83,7 @@ impl<'a> Inbox<'a> {
         let mut is_busy = self.acknowledge(|message| message.id.flow.class == Class::Task).await?;
         let is_full_page = self.pass_head().await?;
         is_busy |= is_full_page || self.acknowledge(|_| true).await?;
-        let position = self.renew_position().await?;
+        let position = self.renew().await?;
         is_busy |= self.search(position).await?;
         if !is_busy {
             self.wait_for_news(position).await;
@@ -69,9 +96,9 @@ impl<'a> Inbox<'a> {
     async fn take_over(&mut self) -> Result<(), Error> {
         if !self.has_taken_over {
             // This read is refused if the inbox is another application's.
-            let from = Some(self.renew_position().await?);
-            let (heir, read) = (Reader { claim: Claim::TakeOver, ..owner() }, self.next_look().await);
-            self.client.reading_as(heir).inbox(Read { from, ..read }).await?;
+            self.renew().await?;
+            let read = Read { from: self.position().await, max_entries: 0, wait: Duration::ZERO };
+            self.client.reading_as(Reader { claim: Claim::TakeOver, ..owner() }).inbox(read).await?;
             self.has_taken_over = true;
         }
         Ok(())
@@ -79,8 +106,9 @@ impl<'a> Inbox<'a> {
 
     /// Moves the position past what has left or ended. Returns whether that was a whole page, so that more may follow.
     async fn pass_head(&mut self) -> Result<bool, Error> {
-        let read = Read { wait: Duration::ZERO, ..next_read(self.gateway, Log::Inbox).await };
-        let (asked, page) = (self.gateway.now(), self.read_and_record(read).await?);
+        // A page's ages count from here, so the wait for the position's commit comes first.
+        self.position().await;
+        let (asked, page) = (self.gateway.now(), self.read(PAGE_ENTRIES, Duration::ZERO).await?);
         let (mut passed, mut ended, mut waiting) = (Vec::new(), Vec::new(), Vec::new());
         let recorder = self.recorder.lock().await;
         let (count, mut is_at_head) = (page.items.len(), true);
@@ -102,29 +130,14 @@ impl<'a> Inbox<'a> {
             passed.extend(is_at_head.then_some((id, next)));
         }
         drop(recorder);
-        self.disclaim(ended.clone()).await?;
+        self.give_up(ended.clone()).await?;
         let next = if is_at_head { Some(page.next) } else { passed.last().map(|&(_, next)| next) };
-        // The record has them before the agent forgets them.
-        if let Some(next) = next {
-            self.recorder.lock().await.save(next).map_err(Error::Local)?;
-        }
-        self.gateway.with(|agent| {
-            next.into_iter().for_each(|next| agent.set_position(Log::Inbox, next));
-            passed.iter().for_each(|&(id, _)| agent.handle_acknowledged(id));
-        });
         ended.retain(|id| !passed.iter().any(|(passed, _)| passed == id));
-        self.pass_skipped(ended).await?;
+        // The record has them before the agent forgets them.
+        self.settle(Settled { position: next, skipped: ended, ..Settled::default() }).await?;
+        self.gateway.with(|agent| passed.iter().for_each(|&(id, _)| agent.handle_acknowledged(id)));
         self.take_found(waiting, asked).await?;
         Ok(is_at_head && count > 0)
-    }
-
-    /// Lets the node close what its page has skipped behind a message that waits.
-    async fn pass_skipped(&self, skipped: Vec<MessageId>) -> Result<(), Error> {
-        if skipped.is_empty() {
-            return Ok(());
-        }
-        // After a refusal, the position passes them in their turn.
-        self.client.call(Request::AcknowledgeSkipped(owner(), skipped)).await.map(drop)
     }
 
     /// Acknowledges by their ids those that have left and are `meant`. Returns whether there were any.
@@ -136,32 +149,27 @@ impl<'a> Inbox<'a> {
             return Ok(false);
         }
         // The node may have restarted, and must first be shown the position and the record.
-        self.renew_position().await?;
-        self.recorder.lock().await.save_ahead(left).map_err(Error::Local)?;
-        let reply = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await?;
-        self.is_refused = matches!(reply, Reply::Refused(_));
-        if let Reply::Refused(refusal) = reply {
+        self.renew().await?;
+        let refusal = self.settle(Settled { ahead: left, ..Settled::default() }).await?;
+        self.is_refused = refusal.is_some();
+        if let Some(refusal) = refusal {
             // Reading on is what frees a full node, and the position passes these in their turn.
             tracing::debug!("the node takes no acknowledgement by id: {refusal}");
             return Ok(false);
         }
         self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged(id)));
         // The acknowledgement counts once a later position is presented.
-        self.renew_position().await?;
+        self.renew().await?;
         Ok(true)
     }
 
     /// These were served, so the node would leave them in doubt. Those that never left are to expire instead.
-    pub(super) async fn disclaim(&self, mut ended: Vec<MessageId>) -> Result<(), Error> {
+    pub(super) async fn give_up(&self, mut ended: Vec<MessageId>) -> Result<(), Error> {
         let recorder = self.recorder.lock().await;
         ended.retain(|&id| !recorder.has_had(id) && self.gateway.with(|agent| agent.withdraw(id)));
         drop(recorder);
         self.pass_cancellations_on().await?;
-        if !ended.is_empty() {
-            // A refusal leaves them in doubt, and reading on is what frees a full node.
-            self.client.call(Request::Disclaim(owner(), ended)).await?;
-        }
-        Ok(())
+        self.disclaim(ended).await
     }
 
     async fn pass_cancellations_on(&self) -> Result<(), Error> {
@@ -172,29 +180,6 @@ impl<'a> Inbox<'a> {
             }
         }
         Ok(())
-    }
-
-    async fn renew_position(&self) -> Result<Position, Error> {
-        let position = self.read_and_record(self.next_look().await).await?.next;
-        self.gateway.with(|agent| agent.set_position(Log::Inbox, position));
-        Ok(position)
-    }
-
-    async fn next_look(&self) -> Read {
-        Read { max_entries: 0, wait: Duration::ZERO, ..next_read(self.gateway, Log::Inbox).await }
-    }
-
-    /// The recorder forgets the page in hand, so no position of that may be stored afterwards.
-    async fn read_and_record(&self, read: Read) -> Result<Page<Entry>, Error> {
-        if let Some(from) = read.from {
-            self.recorder.lock().await.save(from).map_err(Error::Local)?;
-        }
-        let page = self.client.inbox(read).await?;
-        let wanted = self.recorder.lock().await.handle_page(read.from, &page);
-        if let Some(record) = wanted {
-            self.client.present_record(&record).await?;
-        }
-        Ok(page)
     }
 
     /// Learns the neighbours' clocks, and tells the posts of exports that have ended here. The neighbour that has just

@@ -1,6 +1,7 @@
 //! A log has one owner. Watchers see everything or are told what they missed, and change nothing.
 
 mod ahead;
+mod bridges;
 mod positions;
 
 use embermesh_api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vantage, View, Watch};

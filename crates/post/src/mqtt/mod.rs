@@ -12,6 +12,7 @@ mod items;
 mod leftovers;
 mod marks;
 mod outward;
+mod owner;
 mod packets;
 mod prodding;
 mod publisher;

@@ -5,27 +5,21 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
-use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_api as api;
-use embermesh_api::{Claim, Delivery, Entry, Position, Read, Reply, Request, Vantage, View, Watch};
+use embermesh_api::{Delivery, Entry, Position, Reply, Request, Vantage, View, Watch};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
-use embermesh_client::{Lookout, Recorder};
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
+use embermesh_client::{Lookout, Owner, Recorder, Settled};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::READER;
 use super::items::{Content, Item, Kind};
+use super::owner::LogOwner;
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
 use crate::clock::Moment;
 use crate::picture::{Log, Picture};
-use crate::troubles::Part;
 
 const PAGE_ITEMS: usize = 500;
 const MOST_OFFERS: u64 = 256;
@@ -54,8 +48,7 @@ pub struct Reader {
     lookouts: [Lookout; 2],
     /// How far the search for reports that can pass has come, and the messages of which one could not.
     passing_reports: (Option<Vantage>, HashSet<MessageId>),
-    /// What consumers have had of the inbox, from which the node settles its doubts after a lost disk.
-    recorder: Option<Arc<Mutex<Recorder>>>,
+    owner: LogOwner,
 }
 
 /// What is published before its turn.
@@ -100,7 +93,7 @@ impl Ahead {
 
 impl Reader {
     pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
-        let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
+        let owner = LogOwner::new(post.clone(), log, recorder);
         let (in_hand, ahead, urgent_due, passing_reports) = Default::default();
         Self {
             post,
@@ -113,7 +106,7 @@ impl Reader {
             urgent_due,
             lookouts: new_lookouts(),
             passing_reports,
-            recorder,
+            owner,
         }
     }
 
@@ -122,10 +115,10 @@ impl Reader {
         self.settle().await;
         self.settle_late_acks().await;
         // With no position, the record could vouch for nothing after a lost disk.
-        if let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await
-            && self.bookmark().is_none()
+        if let Some(position) = self.look().await
+            && self.owner.bookmark().is_none()
         {
-            self.keep(page.next).await;
+            let _ = self.owner.keep(position).await;
         }
     }
 
@@ -140,25 +133,16 @@ impl Reader {
                 self.publish_tasks_ahead(broker).await?;
                 self.urgent_due = Some(Instant::now() + ROUND);
             }
-            let from = self.bookmark();
+            let from = self.owner.bookmark();
             let has_leftovers = self.publish_notices(broker).await? || !self.publisher.leftovers.is_finished();
             let wait = if has_leftovers { ROUND } else { LONG_POLL };
             let is_busy = self.urgent_due.is_some() || is_sweeping;
             self.disclaim_ending().await;
-            let page = self.read(PAGE_ITEMS, if is_busy { Duration::ZERO } else { wait }).await;
-            let now = self.post.now();
-            let (items, next): (Vec<_>, _) = match page {
-                Some(Reply::Inbox(page)) => {
-                    (page.items.into_iter().map(|(it, next)| Item::of_entry(it, Some(next), now)).collect(), page.next)
-                }
-                Some(Reply::Reports(page)) => {
-                    (page.items.into_iter().map(|(it, next)| Item::of_report(it, Some(next))).collect(), page.next)
-                }
-                _ => {
-                    sleep(ROUND).await;
-                    continue;
-                }
+            let Some((items, next)) = self.read(if is_busy { Duration::ZERO } else { wait }).await else {
+                sleep(ROUND).await;
+                continue;
             };
+            let now = self.post.now();
             self.disclaim(items.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect()).await;
             self.untaken.extend(items.iter().filter_map(|item| Some((item.id, now.plus(item.time_left(now)?)))));
             if items.is_empty() && from == Some(next) {
@@ -181,10 +165,8 @@ impl Reader {
     /// Has what waited here until it was too late, and never went to a subscriber, end as expired and not in doubt.
     async fn disclaim(&self, mut ids: Vec<MessageId>) {
         ids.retain(|&id| !self.ahead.has_entry(id) && !self.publisher.acks.may_have_published(id));
-        if !ids.is_empty() {
-            // Should this fail, `in_doubt` is true as well.
-            let _ = self.post.node.call(Request::Disclaim(self.owner(), ids)).await;
-        }
+        // Should this fail, `in_doubt` is true as well.
+        let _ = self.owner.disclaim(ids).await;
     }
 
     /// A read withdraws a message whose end the node cannot prove, with no notice. After that it cannot be disclaimed.
@@ -201,7 +183,7 @@ impl Reader {
             return;
         }
         // A bridge that is not the owner must skip nothing.
-        let Some(Reply::Inbox(_)) = self.read(0, Duration::ZERO).await else { return };
+        let Some(_) = self.look().await else { return };
         let request = Request::ListEnded { max_entries: PAGE_ITEMS };
         let Ok(Reply::Ended(mut ended)) = self.post.node.call(request).await else { return };
         if ended.len() < PAGE_ITEMS {
@@ -229,7 +211,7 @@ impl Reader {
         let request = Request::ListTasksInTurn { max_entries: PAGE_ITEMS };
         // A bridge that is not the owner has none in hand.
         if self.log == Log::Inbox
-            && matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
+            && self.look().await.is_some()
             && let Ok(Reply::Tasks(tasks)) = self.post.node.call(request).await
         {
             let now = self.post.now();
@@ -263,7 +245,7 @@ impl Reader {
         if self.publisher.leftovers.is_finished() {
             return Ok(false);
         }
-        self.read(0, Duration::ZERO).await;
+        self.look().await;
         let mut page = self.publisher.leftovers.page(PAGE_ITEMS).await;
         let may_go_on = self.publisher.offer(broker, &mut page, Instant::now() + ROUND).await?;
         if page.iter().any(|item| item.kind() == Kind::Skipped) {
@@ -298,7 +280,7 @@ impl Reader {
         let mut unsure = self.messages_on_offer();
         unsure.retain(|&(id, _)| noted.is_some() && self.publisher.acks.may_have_published(id));
         if !unsure.is_empty() {
-            self.record(|recorder| recorder.save_unsure_of(unsure)).await;
+            let _ = self.owner.record(|recorder| recorder.save_unsure_of(unsure)).await;
         }
         self.settle().await;
         noted.map(|number| self.post.with(|picture, _| picture.offers.remove(&number)));
@@ -355,59 +337,37 @@ impl Reader {
             Content::Message(message, _) => Some(Delivery { body: None, ..message.clone() }),
             _ => None,
         });
-        let messages: Vec<_> = messages.collect();
         // The source of a message that was cancelled or ended unanswered must not wait for the head of the inbox to hear that.
-        let skipped: Vec<_> = early.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect();
-        let passes_any = !(skipped.is_empty() && messages.is_empty());
-        if !skipped.is_empty() {
+        let skipped = early.iter().filter(|item| item.kind() == Kind::Skipped).map(|item| item.id).collect();
+        let settled = Settled { position, ahead: messages.collect(), skipped };
+        if !settled.skipped.is_empty() {
             // Their notices have been put by.
             let _ = self.post.save().await;
-            let _ = self.post.node.call(Request::AcknowledgeSkipped(self.owner(), skipped)).await;
         }
-        if !messages.is_empty() {
-            let ids = messages.iter().map(|message| message.id).collect();
-            self.record(|recorder| recorder.save_ahead(messages)).await;
-            // Should this fail, their receipts only wait for their turn.
-            let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
-        }
+        let names_any = settled.names_any();
+        // Should this fail, their receipts only wait for their turn.
+        let _ = self.owner.settle(settled).await;
         early.into_iter().for_each(|item| self.ahead.insert(item));
-        if let Some(position) = position {
-            self.keep(position).await;
-        }
         self.in_hand = Default::default();
-        // Only a position from after an acknowledgement shows a disk from before it to be old.
-        if passes_any && let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await {
-            self.keep(page.next).await;
-        }
-    }
-
-    async fn keep(&self, position: Position) {
-        self.record(move |recorder| recorder.save(position)).await;
-        if self.bookmark() != Some(position) {
-            self.post.with(|picture, _| picture.bookmarks.insert(self.log, position));
-            // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
-            let _ = self.post.save().await;
+        if names_any {
+            let _ = self.owner.renew().await;
         }
     }
 
     /// For a round at most. It only takes tasks in hand, since a watch does not show whose turn it is.
     async fn publish_ahead(&mut self, broker: &Broker, passing: Passing) -> Result<()> {
-        let (until, node) = (Instant::now() + ROUND, self.post.node.clone());
-        let call = |request| {
-            let node = node.clone();
-            async move { node.call(request).await.ok() }
-        };
+        let until = Instant::now() + ROUND;
         let is_wanted = |message: &Delivery| match passing {
             Passing::Urgent => matches!(message.id.flow.class, Class::Alert | Class::Task),
             Passing::Any => true,
         };
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| self.log == Log::Inbox) {
-            let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await else { break };
-            let (owner, wait) = (self.owner(), if passing == Passing::Urgent { Duration::ZERO } else { left });
+            let Some(position) = self.look().await else { break };
+            let wait = if passing == Passing::Urgent { Duration::ZERO } else { left };
             let lookout = &mut self.lookouts[passing as usize];
             // Until they are all taken, in case the connection ends first.
             let before = lookout.clone();
-            let Some(messages) = lookout.next(call, (owner, page.next), wait, is_wanted).await else { break };
+            let Ok(messages) = lookout.next(&self.owner, position, wait, is_wanted).await else { break };
             let after = std::mem::replace(lookout, before);
             self.disclaim(after.ended().to_vec()).await;
             let now = self.post.now();
@@ -449,48 +409,24 @@ impl Reader {
         }
     }
 
-    fn bookmark(&self) -> Option<Position> {
-        self.post.with(|picture, _| picture.bookmarks.get(&self.log).copied())
+    /// The inbox's position after all that is acknowledged. `None` for the reports, and for a bridge that is not the owner.
+    async fn look(&self) -> Option<Position> {
+        match self.log {
+            Log::Inbox => Some(self.owner.read(0, Duration::ZERO).await.ok()?.next),
+            Log::Reports => self.owner.read_reports(0, Duration::ZERO).await.and(None),
+        }
     }
 
-    /// To turn the bridge on is to hand it the logs. After that it does not take them back from anybody.
-    fn owner(&self) -> api::Reader {
-        api::Reader { name: READER.into(), claim: if self.bookmark().is_none() { Claim::TakeOver } else { Claim::Own } }
-    }
-
-    async fn read(&self, max_entries: usize, wait: Duration) -> Option<Reply> {
-        let from = self.bookmark();
-        let (owner, read) = (self.owner(), Read { from, max_entries, wait });
-        let request = if self.log == Log::Inbox {
-            Request::ReadInboxAs(owner, read)
-        } else {
-            Request::ReadReportsAs(owner, read)
-        };
-        let reply = self.post.node.call(request).await.ok()?;
-        match &reply {
-            Reply::Refused(refusal) => self.post.troubles.begin(Part::Reading(self.log), refusal),
-            _ => self.post.troubles.end(Part::Reading(self.log)),
+    async fn read(&self, wait: Duration) -> Option<(Vec<Item>, Position)> {
+        if self.log == Log::Reports {
+            let page = self.owner.read_reports(PAGE_ITEMS, wait).await?;
+            return Some((
+                page.items.into_iter().map(|(it, next)| Item::of_report(it, Some(next))).collect(),
+                page.next,
+            ));
         }
-        if let (Reply::Inbox(page), Some(recorder)) = (&reply, &self.recorder) {
-            let wanted = recorder.lock().await.handle_page(from, page);
-            if let Some(mut record) = wanted {
-                self.post.with(|picture, _| {
-                    picture.offers.values().flatten().for_each(|&(id, len)| record.note_unsure(id, len));
-                });
-                self.post.node.call(Request::PresentRecord(Box::new(record))).await.ok()?;
-            }
-        }
-        Some(reply)
-    }
-
-    /// A record that missed a save notices, and then vouches for less.
-    async fn record(&self, save: impl FnOnce(&mut Recorder) -> io::Result<()> + Send + 'static) {
-        let Some(recorder) = self.recorder.clone() else { return };
-        let mut recorder = recorder.lock_owned().await;
-        match spawn_blocking(move || save(&mut recorder)).await {
-            Ok(Err(failure)) => self.post.troubles.begin(Part::Record, failure),
-            _ => self.post.troubles.end(Part::Record),
-        }
+        let (page, now) = (self.owner.read(PAGE_ITEMS, wait).await.ok()?, self.post.now());
+        Some((page.items.into_iter().map(|(it, next)| Item::of_entry(it, Some(next), now)).collect(), page.next))
     }
 }
 
