@@ -169,8 +169,11 @@ def test_a_sensor_whose_readings_stop_raises_an_alarm_and_a_rule_on_no_field_war
     assert (alarm["cause"], alarm["name"], alarm["message"]) == ("silence", "Ridge <&> north", None)
 
 
-@pytest.mark.parametrize("url", ["127.0.0.1:9/hook", "ftp://127.0.0.1/", "http://a:b@127.0.0.1/", "http://127.0.0.1:x/"])
+@pytest.mark.parametrize(
+    "url", ["127.0.0.1:9/hook", "ftp://127.0.0.1/", "http://a:b@127.0.0.1/", "http://127.0.0.1:x/"]
+)
 def test_check_refuses_a_url_that_cannot_be_used(rig: Rig, url: str) -> None:
     (rig.enrol().home(1) / "node.toml").write_text(f"[post.webhook]\nurl = '{url}'\n")
-    checked = subprocess.run([BINARY, "check", "--settings", "node.toml"], cwd=rig.home(1), capture_output=True)
+    command = [BINARY, "check", "--settings", "node.toml"]
+    checked = subprocess.run(command, cwd=rig.home(1), capture_output=True, check=False)
     assert checked.returncode != 0 and b"post.webhook.url" in checked.stderr

@@ -96,6 +96,11 @@ class Node:
         """Returns the message with a `booking`. Store that before sending, and no crash can make it two messages."""
         return replace(message, booking=self._sender.book(message))
 
+    def book_batch(self, messages: Sequence[Outgoing]) -> list[Outgoing | Refused]:
+        """Like `book`, for many at once. It waits out no refusal, and returns that in its message's place."""
+        answers = zip(messages, self._sender.book_batch(messages), strict=True)
+        return [it if isinstance(it, Refused) else replace(message, booking=it) for message, it in answers]
+
     def send_alert(self, alert: Alert) -> dict[int, Accepted | Refused]:
         """Sends it to every post under one sync, and returns an id or a refusal for each. It raises if all are refusals.
 

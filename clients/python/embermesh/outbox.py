@@ -42,6 +42,13 @@ FRONT_OF_EACH_LINE = """
     WHERE number IN (SELECT min(number) FROM waiting WHERE refusal IS NULL GROUP BY destination, class)
     ORDER BY class = 'alert' DESC, number
 """
+READINGS_FROM = """
+    SELECT number, destination, body, class, lifetime_s, booking, saved_at, crc FROM waiting
+    WHERE number >= ? AND destination = ? AND class = 'reading' AND refusal IS NULL ORDER BY number LIMIT ?
+"""
+SET_BOOKING = "UPDATE waiting SET booking = ? WHERE number = ?"
+# A batch's commit must fit the room that the file holds back for a full disk.
+MOST_IN_A_BATCH, MOST_BATCH_BYTES = 200, 48 << 10
 
 log = logging.getLogger("embermesh")
 
@@ -71,6 +78,7 @@ class Outbox:
         # It makes each call once, so that a refused reading holds up no alert.
         self._node = Node(socket, patience_s=0)
         self._tries: dict[int, Json] = {}
+        self._batch_sizes: dict[To, int] = {}
         self._limited: set[int] = set()
         self._awaits_copies_until: float | None = None
         self._has_more, self._has_sent = threading.Event(), False
@@ -146,9 +154,10 @@ class Outbox:
         """An alert's copies go in one call. That gives them one date, by which posts know them for one alert."""
         steps: list[Callable[[], bool]] = []
         alerts: dict[tuple[str, bytes], dict[int, Outgoing]] = {}
-        for number, to, body, class_, lifetime_s, booking, saved_at, crc in fronts:
+        for row in fronts:
+            number, to, body, class_, lifetime_s, booking, saved_at, _ = row
             saved = class_, body, lifetime_s, saved_at
-            if crc not in (None, _with_crc(to, *saved)[-1]) or not moments.is_sound(saved_at):
+            if not _is_sound(row):
                 log.error("a saved %s is damaged, and so is lost", class_)
                 steps.append(partial(self._forget, number))
             elif to == ALL_POSTS:
@@ -158,7 +167,7 @@ class Outbox:
                     steps.append(partial(self._offer_alerts, alerts))
                 alerts.setdefault((saved_at, body), {})[number] = _message(to, class_, body, lifetime_s, booking)
             else:
-                steps.append(partial(self._offer, {number: _message(to, class_, body, lifetime_s, booking)}, saved_at))
+                steps.append(partial(self._offer_readings, number, to))
         if not alerts:
             self._awaits_copies_until = None
         return steps
@@ -166,7 +175,7 @@ class Outbox:
     def _offer_alerts(self, alerts: dict[tuple[str, bytes], dict[int, Outgoing]]) -> bool:
         """A line that is behind catches up before the others go on, unless more than the limit on alerts holds it up."""
         for (saved_at, _), copies in alerts.items():
-            has_moved = self._offer(copies, saved_at)
+            has_moved = self._offer(copies, dict.fromkeys(copies, saved_at))
             if self._awaits_copies_until and len(copies) > 1 and has_moved and self._limited.isdisjoint(copies):
                 until = self._awaits_copies_until + AWAITED_PER_ALERT_S
                 self._awaits_copies_until = min(until, time.monotonic() + COPIES_AWAITED_S)
@@ -189,31 +198,51 @@ class Outbox:
         self._waiting.transact(replace_it)
         return True
 
-    def _offer(self, copies: dict[int, Outgoing], saved_at: str) -> bool:
-        """Makes one try of each, and returns whether the next message of any of their lines may follow."""
-        booked, has_moved = {}, False
-        for number, saved in copies.items():
-            try:
-                booked[number] = saved if saved.booking else self._book(number, saved)
-            except Refused as refusal:
-                has_moved |= self._handle_refusal(number, saved, refusal)
-        if self._awaits_the_limit({number: it for number, it in copies.items() if number not in booked}):
-            return has_moved
-        age_s = min(moments.seconds_since(saved_at), 30 * DAY_S)
-        for number, answer in zip(booked, self._send_aged(booked, age_s if age_s >= 1 else 0), strict=True):
-            if isinstance(answer, Refused):
-                has_moved |= self._handle_refusal(number, booked[number], answer)
-            else:
-                self._has_sent = True
-                has_moved |= self._forget(number)
+    def _offer_readings(self, front: int, to: To) -> bool:
+        """A line's batches double while the node takes all, so a node that is full is left few unused bookings."""
+        most, size, readings, saved_ats = self._batch_sizes.pop(to, 1), 0, {}, {}
+        for row in self._waiting.sql(READINGS_FROM, front, to, most):
+            number, _, body, class_, lifetime_s, booking, saved_at, _ = row
+            if not _is_sound(row) or (readings and size + len(body) > MOST_BATCH_BYTES):
+                break
+            readings[number], saved_ats[number] = _message(to, class_, body, lifetime_s, booking), saved_at
+            size += len(body)
+        has_moved = self._offer(readings, saved_ats)
+        if has_moved and self._tries.keys().isdisjoint(readings):
+            self._batch_sizes[to] = min(2 * len(readings), MOST_IN_A_BATCH)
         return has_moved
 
-    def _book(self, number: int, saved: Outgoing) -> Outgoing:
-        booked = self._node.book(saved)
-        # Saved before any try, so that a try after a crash is the same message.
-        self._waiting.sql("UPDATE waiting SET booking = ? WHERE number = ?", booked.booking, number)
-        self._tries[number] = {"is_first": True}
-        return booked
+    def _offer(self, messages: dict[int, Outgoing], saved_ats: dict[int, str]) -> bool:
+        """Makes one try of each, and returns whether the next message of any of their lines may follow."""
+        booked, refusals = self._book(messages)
+        has_moved = self._handle_refusals(messages, refusals)
+        if self._awaits_the_limit({number: messages[number] for number in refusals}):
+            return has_moved
+        ages_s = {saved_at: min(moments.seconds_since(saved_at), 30 * DAY_S) for saved_at in set(saved_ats.values())}
+        answers = self._send_aged(booked, {number: ages_s[saved_at] for number, saved_at in saved_ats.items()})
+        if accepted := [number for number, answer in answers.items() if isinstance(answer, Accepted)]:
+            self._has_sent = True
+            has_moved |= self._forget(*accepted)
+        refusals = {number: answer for number, answer in answers.items() if isinstance(answer, Refused)}
+        return self._handle_refusals(booked, refusals) or has_moved
+
+    def _book(self, messages: dict[int, Outgoing]) -> tuple[dict[int, Outgoing], dict[int, Refused]]:
+        unbooked = [number for number, saved in messages.items() if not saved.booking]
+        try:
+            results = self._node.book_batch([messages[number] for number in unbooked])
+        except Refused as refusal:
+            results = [refusal] * len(unbooked)
+        answers = dict(zip(unbooked, results, strict=True))
+        if new := {number: it for number, it in answers.items() if isinstance(it, Outgoing)}:
+            # Saved before any try, so that a try after a crash is the same message.
+            rows = [(it.booking, number) for number, it in new.items()]
+            self._waiting.transact(lambda state: state.executemany(SET_BOOKING, rows))
+            self._tries |= {number: {"is_first": True} for number in new}
+        refusals = {number: it for number, it in answers.items() if isinstance(it, Refused)}
+        return {number: it for number, it in (messages | new).items() if number not in refusals}, refusals
+
+    def _handle_refusals(self, messages: dict[int, Outgoing], refusals: dict[int, Refused]) -> bool:
+        return sum(self._handle_refusal(number, messages[number], it) for number, it in refusals.items()) > 0
 
     def _handle_refusal(self, number: int, saved: Outgoing, refusal: Refused) -> bool:
         if refusal.cause == "booking_lapsed":
@@ -233,14 +262,16 @@ class Outbox:
         self._tries.pop(number, None)
         return True
 
-    def _forget(self, number: int) -> Literal[True]:
-        self._waiting.sql("DELETE FROM waiting WHERE number = ?", number)
-        self._tries.pop(number, None)
-        self._limited.discard(number)
+    def _forget(self, *numbers: int) -> Literal[True]:
+        rows = [(number,) for number in numbers]
+        self._waiting.transact(lambda state: state.executemany("DELETE FROM waiting WHERE number = ?", rows))
+        for number in numbers:
+            self._tries.pop(number, None)
+            self._limited.discard(number)
         return True
 
-    def _send_aged(self, booked: dict[int, Outgoing], age_s: float) -> list[Accepted | Refused]:
-        messages = [replace(saved, age_s=age_s) for saved in booked.values()]
+    def _send_aged(self, booked: dict[int, Outgoing], ages_s: dict[int, float]) -> dict[int, Accepted | Refused]:
+        messages = [replace(it, age_s=ages_s[number] if ages_s[number] >= 1 else 0) for number, it in booked.items()]
         for number, message in zip(booked, messages, strict=True):
             message.tries.update(self._tries.get(number, {}))
             self._tries[number] = message.tries
@@ -248,7 +279,12 @@ class Outbox:
             answers = self._node.send_batch(messages)
         except Refused as refusal:
             answers = [refusal] * len(messages)
-        return answers
+        return dict(zip(booked, answers, strict=True))
+
+
+def _is_sound(row: tuple[Any, ...]) -> bool:
+    _, to, body, class_, lifetime_s, _, saved_at, crc = row
+    return crc in (None, _with_crc(to, class_, body, lifetime_s, saved_at)[-1]) and moments.is_sound(saved_at)
 
 
 def _with_crc(to: Destination, class_: Class, body: bytes, lifetime_s: float, saved_at: str) -> tuple[object, ...]:

@@ -33,6 +33,9 @@ class Sender:
             raise answer
         return answer
 
+    def book_batch(self, messages: Sequence[Outgoing]) -> list[str | Refused]:
+        return self._book([_intent(message) for message in messages])
+
     def send_batch(self, messages: Sequence[Outgoing], *, one_will_do: bool = False) -> list[Answer]:
         """With `one_will_do`, refusals are not waited out once any message has been accepted."""
 

@@ -49,7 +49,7 @@ fn check(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
         unistd::access(&folder.join("."), AccessFlags::W_OK)
             .with_context(|| format!("cannot write in {}", folder.display()))?;
     }
-    post.iter().try_for_each(|post| post.check(&settings))?;
+    post.iter().try_for_each(|post| post.check_strictly(&settings))?;
     let me = credentials.certificate();
     let tasks = if me.issuer { "may" } else { "may not" };
     println!("{} is good", args.settings.display());

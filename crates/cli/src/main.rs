@@ -6,6 +6,7 @@
 extern crate anstream;
 
 mod alerts;
+mod backup;
 mod bookmark;
 mod cancel;
 mod check;
@@ -36,6 +37,7 @@ mod reader;
 mod recv;
 mod rekey;
 mod reports;
+mod retire;
 mod run;
 mod send;
 mod sim;
@@ -100,6 +102,8 @@ enum Command {
     Group(group::Args),
     /// See a post's alerts and files, and change its map
     Post(post::Args),
+    /// Write off burnt nodes at every post, so that no group, order or list of the silent waits for them
+    Retire(retire::Args),
     /// Tell a task's issuer how it went
     Finish(finish::Args),
     /// Tell carriers when they will be in reach of which post
@@ -150,6 +154,7 @@ fn main() -> ExitCode {
         Command::Cancel(args) => cancel::run(args),
         Command::Group(args) => group::run(args),
         Command::Post(args) => post::run(args),
+        Command::Retire(args) => retire::run(args),
         Command::Finish(args) => finish::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Trace(args) => trace::run(args),

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use embermesh_bundle::MessageId;
 use embermesh_client::Client;
 use embermesh_client::json::Done;
+use embermesh_post::backup::Half;
 use embermesh_post::http::alerts::{Acknowledgement, AlertList};
 use embermesh_post::http::files::FileList;
 use embermesh_post::http::health::{Counts, FleetHealth, Liveness, NodeHealth};
@@ -20,6 +21,7 @@ use embermesh_post::picture::rules::Rule;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
+use crate::backup;
 use crate::target::{Target, write_out};
 
 pub const NO_BODY: Option<&()> = None;
@@ -57,7 +59,7 @@ enum Action {
     },
     /// List the nodes' health, the silent and revoked first
     Health {
-        /// Only the silent, revoked, heard or never_heard
+        /// Only the silent, revoked, retired, heard or never_heard
         #[arg(long)]
         state: Option<Liveness>,
         /// Sort by one of the applications' numbers, such as battery
@@ -100,6 +102,23 @@ enum Action {
     },
     /// Send the webhook one alarm that is marked as a test, and say what it answered
     TestWebhook(Target),
+    /// Write the nodes or the alerts to standard output, as GeoJSON
+    Geojson {
+        #[arg(value_parser = ["nodes", "alerts"])]
+        of: String,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Copy the post's messages, picture and history into a new folder. The post may be running
+    Backup(backup::Args),
+    /// Fill those of a stopped post's folders that hold no store from a backup
+    Restore {
+        #[command(flatten)]
+        args: backup::Args,
+        /// Restore these even if they hold a store, which is then moved aside: data, post, or both
+        #[arg(long, value_name = "FOLDERS", value_delimiter = ',')]
+        replace: Vec<Half>,
+    },
     /// List the map's layers
     Layers(Target),
     /// Add a GeoJSON file to the map, or replace the layer of that name
@@ -175,10 +194,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let mut path = latest.path("health");
             path.extend(state.map(|state| format!("&state={state}")));
             path.extend(lowest.map(|name| format!("&lowest={}", utf8_percent_encode(&name, NON_ALPHANUMERIC))));
-            let FleetHealth { nodes, counts } = client.json("GET", &path, NO_BODY).await?;
+            let FleetHealth { nodes, counts, cut_off } = client.json("GET", &path, NO_BODY).await?;
             nodes.iter().try_for_each(|node| latest.target.print(node, || describe_health(node)))?;
-            let Counts { silent, revoked, heard, never_heard } = counts;
+            let Counts { silent, revoked, heard, never_heard, retired, without_readings } = counts;
             eprintln!("In all: {silent} silent, {revoked} revoked, {heard} heard, {never_heard} never heard.");
+            cut_off
+                .iter()
+                .for_each(|it| eprintln!("Of the silent, {} behind {}.", it.behind, who(it.node.0, &it.name)));
+            (without_readings > 0).then(|| eprintln!("Of the heard, {without_readings} no longer sending readings."));
+            (retired > 0).then(|| eprintln!("Besides, {retired} retired."));
             Ok(())
         }),
         Action::History { node, field, last, step, target } => at_post(&target, async |client| {
@@ -186,7 +210,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             path.extend(node.map(|node| format!("&node={node}")));
             path.extend(step.map(|step| format!("&step_s={}", step.as_secs())));
             path.extend(field.map(|name| format!("&field={}", utf8_percent_encode(&name, NON_ALPHANUMERIC))));
-            Ok(write_out(&client.bytes(&path).await?)?)
+            print_stream(&client, &path).await
         }),
         Action::Rules(target) => at_post(&target, async |client| {
             let list: RuleList = client.json("GET", "/v1/post/rules", NO_BODY).await?;
@@ -214,6 +238,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let done: Done = client.json("DELETE", &path("rules", &rule), NO_BODY).await?;
             target.print(&done, || format!("removed {rule}"))
         }),
+        Action::Geojson { of, target } => {
+            at_post(&target, async |client| print_stream(&client, &format!("/v1/post/{of}.geojson")).await)
+        }
+        Action::Backup(args) => backup::back_up(&args),
+        Action::Restore { args, replace } => backup::restore(&args, &replace),
         Action::Layers(target) => at_post(&target, async |client| {
             let list: LayerList = client.json("GET", "/v1/post/layers", NO_BODY).await?;
             target.print(&list, || list.layers.keys().cloned().collect::<Vec<_>>().join("\n"))
@@ -234,6 +263,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
+async fn print_stream(client: &Client, path: &str) -> Result<()> {
+    client.stream(path, write_out).await.map_err(|failure| match failure {
+        embermesh_client::Error::Local(cause) => cause.into(),
+        failure => failure.into(),
+    })
+}
+
 fn warn_of_rule((rule, warning): (&String, &String)) {
     eprintln!("warning: {rule} cannot be met so far: {warning}");
 }
@@ -242,6 +278,9 @@ fn describe_health(one: &NodeHealth) -> String {
     let time = |seconds: f64| humantime::format_duration(Duration::from_secs(seconds as u64));
     let mut parts = vec![format!("{}: {}", who(one.node.0, &one.name), one.state.name().replace('_', " "))];
     parts.extend(one.heard_s_ago.map(|seconds| format!("last alive {} ago", time(seconds))));
+    let stopped = one.reading_s_ago.filter(|_| one.readings_have_stopped);
+    parts.extend(stopped.map(|seconds| format!("but no reading for {}, so check its application", time(seconds))));
+    parts.extend(one.behind.map(|node| format!("behind node {node}")));
     if one.state == Liveness::Silent && !one.path.is_empty() {
         parts
             .push(format!("last path {}", Vec::from_iter(one.path.iter().map(|hop| hop.node.to_string())).join(" > ")));

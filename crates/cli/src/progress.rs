@@ -53,7 +53,9 @@ impl Showing {
         if self.wait || io::stderr().is_terminal() {
             eprintln!("{}", bar(&order));
         }
-        let counts: Vec<_> = order.counts.iter().map(|(state, count)| format!("{count} {}", words(state))).collect();
+        let mut counts: Vec<_> =
+            order.counts.iter().map(|(state, count)| format!("{count} {}", words(state))).collect();
+        counts.extend((order.retired > 0).then(|| format!("{} retired", order.retired)));
         let mut lines = vec![format!("{}: {}", words(&order.state), counts.join(", "))];
         lines.extend(order.members.iter().filter(|member| self.missing && !member.state.has_it()).map(describe));
         target.print(&order, || lines.join("\n"))?;

@@ -203,6 +203,20 @@ impl Client {
         self.0.exchange(request, async |body| Ok(http_body_util::BodyExt::collect(body).await?.to_bytes().into())).await
     }
 
+    /// The same, for a reply of any length. It gives `take` each part as that comes.
+    pub async fn stream(&self, path: &str, take: impl Fn(&[u8]) -> std::io::Result<()>) -> Result<(), Error> {
+        let request =
+            self.0.request(hyper::Method::GET, path, &())?.body(Default::default()).map_err(Error::bad_request)?;
+        let read = async |body: hyper::body::Incoming| {
+            let mut parts = http_body_util::BodyExt::into_data_stream(body);
+            while let Some(part) = futures_util::TryStreamExt::try_next(&mut parts).await? {
+                take(&part).map_err(Error::Local)?;
+            }
+            Ok(())
+        };
+        self.0.exchange(request, read).await
+    }
+
     /// Makes a request as if to the node's state machine, for applications that also run in the simulator.
     ///
     /// An upload is one HTTP request, so its steps are not available here: use [`Client::upload`], or submit the

@@ -58,10 +58,9 @@ pub trait Owner {
             Reply::Inbox(page) => page,
             other => return Err(unexpected(other)),
         };
-        if let Some(record) = self.show_page(from, &page).await
-            && let Reply::Refused(refusal) = self.call(Request::PresentRecord(Box::new(record))).await?
-        {
-            return Err(Error::Refused(refusal));
+        if let Some(record) = self.show_page(from, &page).await {
+            // After a refusal the next page asks again, and reading on is what frees a full node.
+            self.call(Request::PresentRecord(Box::new(record))).await?;
         }
         Ok(page)
     }

@@ -8,7 +8,7 @@ use embermesh_api::Location;
 use embermesh_bundle::Role;
 use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
-use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
+use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site, Snapshot};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
@@ -90,6 +90,7 @@ impl DataFolder {
     pub fn check(&mut self) -> Result<()> {
         let mut check = || {
             self.site.check()?;
+            Snapshot::ensure_whole(&self.settings.data)?;
             let mut store = LogStore::open(PeekDisk::open(&self.settings.data)?, self.settings.storage_bytes)?;
             anyhow::Ok(embermesh_node::check_store(&mut store, self.config.credentials.certificate().node)?)
         };

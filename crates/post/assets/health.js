@@ -2,19 +2,21 @@
 
 import { ago, button, byId, duration, element, fill, note, number, who } from "./text.js";
 
-const STATES = { silent: "silent", revoked: "revoked", heard: "heard", never_heard: "never heard" };
+const STATES = { silent: "silent", revoked: "revoked", heard: "heard", never_heard: "never heard", retired: "retired" };
 
 /** Every gauge that has been seen, so that its button stays while the list is narrowed. */
 const gaugeNames = new Set();
 
 /** `narrowed` has the `state` and the `lowest` gauge that the user has chosen, if any. */
-export function showHealth({ counts, nodes }, narrowed, hasMore) {
+export function showHealth({ counts, nodes, cut_off }, narrowed, hasMore) {
   const choice = (className, action, subject, isChosen, label) => Object.assign(button(className, action, subject, label), { ariaPressed: isChosen });
   const states = Object.keys(STATES).filter((state) => counts[state] || state === narrowed.state);
   const ofState = (state) => choice(`pill node-${state}`, "healthState", state, state === narrowed.state, `${number(counts[state])} ${STATES[state]}`);
   fill(byId("health-counts"), states.map(ofState));
   nodes.flatMap(({ health }) => Object.keys(health?.gauges ?? {})).forEach((name) => gaugeNames.add(name));
   fill(byId("health-gauges"), [...gaugeNames].map((name) => choice("pill", "lowest", name, name === narrowed.lowest, `lowest ${name}`)));
+  const cause = (it) => element("li", {}, `${number(it.behind)} silent behind `, button("link bad", "locate", it.node, who(it)));
+  fill(byId("health-causes"), cut_off.map(cause));
   fill(byId("health"), nodes.map(row));
   byId("more-health").hidden = !hasMore;
 }
@@ -36,9 +38,10 @@ export function pathInWords(node) {
 
 function row(node) {
   const { health } = node;
+  const stopped = node.readings_have_stopped ? element("div", { className: "note" }, `no reading for ${duration(node.reading_s_ago)}`) : null;
   const cells = [
     button("link", "locate", node.node, who(node)),
-    element("div", {}, element("span", { className: `pill node-${node.state}` }, STATES[node.state]), explainSilence(node)),
+    element("div", {}, element("span", { className: `pill node-${node.state}` }, STATES[node.state]), explainSilence(node), stopped),
     node.heard_s_ago == null ? "" : ago(node.heard_s_ago),
   ];
   if (health) {

@@ -21,7 +21,7 @@ const SAVE_PATIENCE: Duration = Duration::from_millis(500);
 pub const REST_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const SUMMARY_CHARACTERS: usize = 160;
 
-#[derive(Clone, Copy, PartialEq, Serialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// A node sent it as an alert.
@@ -29,6 +29,16 @@ pub enum Cause {
     Rule,
     Silence,
     Test,
+}
+
+impl Cause {
+    pub fn of(alert: MessageId) -> Self {
+        match alert.flow.class {
+            Class::Reading => Self::Rule,
+            Class::Control => Self::Silence,
+            _ => Self::Alert,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -61,11 +71,7 @@ impl Alarm {
         let (alert, due) = (picture.alerts.get(turn.number)?, picture.alarms.due_since(outlet, turn)?);
         let (heard, source) = (&alert.heard, alert.heard.id.flow.source);
         let (first, name) = (format!("{}-{}", post.fleet, alert.print), picture.nodes.name(source));
-        let cause = match heard.id.flow.class {
-            Class::Reading => Cause::Rule,
-            Class::Control => Cause::Silence,
-            _ => Cause::Alert,
-        };
+        let cause = Cause::of(heard.id);
         let text = heard.body.text.clone().unwrap_or_else(|| format!("{} bytes", heard.body.bytes));
         Some(Self {
             id: if turn.reminder == 0 { first.clone() } else { format!("{first}-{}", turn.reminder) },

@@ -7,6 +7,7 @@
 mod absence;
 mod alarm;
 pub mod archive;
+pub mod backup;
 pub mod clock;
 mod cot;
 mod cupboard;

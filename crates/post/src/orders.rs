@@ -237,7 +237,7 @@ impl Post {
             (Some(words), None) => {
                 let members = match self.with(|picture, _| self.others_named(picture, &words)) {
                     Some(members) if members.is_empty() => Err(Refusal::ToSelf.into()),
-                    Some(members) => Ok(members),
+                    Some(members) => self.in_service(&members),
                     None => self.recipients(&words).await.and_then(checked),
                 };
                 Recipients { members, group: self.with(|picture, _| picture.groups.spelling_of(words)) }

@@ -9,7 +9,7 @@ use embermesh_client::json::Seconds;
 use embermesh_client::tls::{self, Authorities, Identity};
 use embermesh_daemon::fleet::{Member, read_members};
 use embermesh_daemon::settings::{Settings as NodeSettings, SettingsError, SettingsFile};
-use embermesh_store::Site;
+use embermesh_store::{Site, Snapshot};
 use rumqttc::v5::mqttbytes::v5::Login;
 use serde::{Deserialize, Deserializer, de};
 use tokio_rustls::TlsConnector;
@@ -142,6 +142,13 @@ impl Settings {
         let folder = self.folder(node);
         let found = self.site(node)?.check().map_err(Into::into).and_then(|()| Shelf::check(&folder));
         found.with_context(|| format!("cannot open the post's folder {}", folder.display()))
+    }
+
+    /// As [`Self::check`], but it also refuses a folder that lacks a segment, on which a post would start.
+    pub fn check_strictly(&self, node: &NodeSettings) -> Result<()> {
+        self.check(node)?;
+        let folder = self.folder(node);
+        Snapshot::ensure_whole(&folder).with_context(|| format!("cannot use the post's folder {}", folder.display()))
     }
 
     pub(crate) fn check_all_but_the_folder(&self, node: &NodeSettings) -> Result<()> {

@@ -90,6 +90,13 @@ impl Position {
         }))
     }
 
+    /// Whether any name in `text` can be that of an angle, as [`axis_of`] knows them. It is far quicker than [`Self::among`].
+    pub fn may_be_named_in(text: &[u8]) -> bool {
+        // JSON can spell any letter with a backslash.
+        let lower = |three: &[u8]| [three[0] | 0x20, three[1] | 0x20, three[2] | 0x20];
+        text.contains(&b'\\') || text.windows(3).any(|three| matches!(&lower(three), b"lat" | b"lon" | b"lng" | b"gra"))
+    }
+
     /// A receiver with no fix says zero for both.
     fn unless_zero([latitude, longitude]: [f64; 2]) -> Option<Self> {
         ((latitude, longitude) != (0.0, 0.0)).then_some(Self { latitude, longitude })

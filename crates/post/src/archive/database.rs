@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, Wire};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Row};
@@ -114,6 +114,12 @@ impl Database {
         let check = || Self::open(path)?.one::<String>("PRAGMA quick_check(1)", []);
         std::fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut std::io::sink())).is_ok()
             && check().map_or_else(|failure| speaks_of_damage(&failure), |verdict| verdict.as_deref() != Some("ok"))
+    }
+
+    /// Copies the file as of one moment, while it may be written.
+    pub fn copy(from: &Path, to: &Path) -> Result<()> {
+        let connection = Connection::open_with_flags(from, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        Ok(connection.execute("VACUUM INTO ?", [to.to_str().context("its path is not text")?]).map(drop)?)
     }
 
     /// No reader may be open.

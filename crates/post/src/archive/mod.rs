@@ -7,7 +7,7 @@ pub mod database;
 pub mod figures;
 mod intake;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -28,6 +28,8 @@ use crate::picture::fields::{Fields, fields_in};
 use crate::picture::nodes::{Heard, Taken};
 
 pub const DEFAULT_CAP_BYTES: u64 = 8 << 30;
+/// Within the post's folder.
+pub const FILE_NAME: &str = "history/readings.sqlite";
 /// Of one reading.
 const MOST_FIELDS: usize = 64;
 /// SQLite begins its log again only when nobody reads. Beyond this length, readers are made to wait for that.
@@ -67,7 +69,7 @@ struct Batch {
 impl Archive {
     pub(crate) fn new(folder: &Path, cap_bytes: u64) -> Self {
         Self {
-            path: folder.join("history/readings.sqlite"),
+            path: folder.join(FILE_NAME),
             cap_bytes,
             latest: Arc::default(),
             readers: Arc::new(RwLock::with_max_readers((), MOST_READERS)),
@@ -84,6 +86,12 @@ impl Archive {
         let _reading = self.readers.blocking_read();
         let database = Database::open_to_read(&self.path)?;
         database.series(question, from)
+    }
+
+    /// It blocks. `None` if every node must be asked for.
+    pub(crate) fn nodes_since(&self, from: Moment) -> Option<BTreeSet<NodeId>> {
+        let _reading = self.readers.blocking_read();
+        Database::open_to_read(&self.path).and_then(|database| database.nodes_if_few(from)).ok()?
     }
 
     /// Also recalls the values that colour the map, from the file and from each node's `last` reading.

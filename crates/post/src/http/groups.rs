@@ -61,6 +61,9 @@ pub struct OrderView {
     pub state: OrderState,
     /// How many members' tasks are in each state.
     pub counts: BTreeMap<TaskState, u64>,
+    /// How many members were retired before they had it. They count nowhere else, and are not among `members`.
+    #[serde(default)]
+    pub retired: u64,
     pub sent_s_ago: f64,
     pub body: Excerpt,
     /// Its name, if it is a file and not a task.
@@ -107,12 +110,13 @@ pub(crate) struct CancelQuery {
 
 impl OrderView {
     fn brief(key: &str, order: &Order, picture: &Picture, now: Moment) -> Self {
-        let counts = order.counts(&picture.tasks);
+        let (counts, retired) = order.counts_in_service(&picture.tasks, picture.nodes.retired.keys().copied());
         Self {
             key: key.to_owned(),
             group: order.group.clone(),
             state: combine(&counts),
             counts,
+            retired,
             sent_s_ago: now.seconds_since(order.sent),
             body: order.body.clone(),
             file: order.file.clone(),
@@ -148,6 +152,8 @@ impl OrderView {
                 let heard_s_ago = known.and_then(|known| known.alive).map(|at| now.seconds_since(at));
                 MemberView { node: node.0, state, id, refused: refusal.map(Problem::from), why, name, heard_s_ago }
             });
+            let members =
+                members.filter(|it| it.state.has_it() || !picture.nodes.retired.contains_key(&NodeId(it.node)));
             Ok(Self { members: members.collect(), ..Self::brief(key, order, picture, now) })
         })
     }
@@ -187,7 +193,9 @@ fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&Str
     responses((status = 200, body = GroupList), Failure),
 )]
 pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
-    let sizes = |picture: &Picture| picture.groups.members.iter().map(|(name, it)| (name.clone(), it.len())).collect();
+    let sizes = |picture: &Picture| {
+        picture.groups.members.iter().map(|(name, it)| (name.clone(), picture.nodes.in_service(it).count())).collect()
+    };
     Json(GroupList { groups: post.with(|picture, _| sizes(picture)) })
 }
 

@@ -1,6 +1,7 @@
 //! The fleet's health, as the posts have heard it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
@@ -39,8 +40,20 @@ pub(crate) struct Narrowing {
 pub struct FleetHealth {
     /// Of the whole fleet, however the list is narrowed.
     pub counts: Counts,
-    /// The silent, the revoked, the heard and the rest. Among each, the oldest backlog and the fullest store come first.
+    /// The silent, the revoked, the heard and the rest. The silent are grouped by cause, the latest to fall silent first.
+    /// Among the others, those whose readings have stopped come first, and then the oldest backlog and the fullest store.
     pub nodes: Vec<NodeHealth>,
+    /// The silent nodes that have taken others with them, the worst first.
+    #[serde(default)]
+    pub cut_off: Vec<CutOff>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct CutOff {
+    pub node: NodeId,
+    pub name: Option<String>,
+    /// How many silent nodes last reached a post through it.
+    pub behind: usize,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -49,6 +62,11 @@ pub struct Counts {
     pub revoked: usize,
     pub heard: usize,
     pub never_heard: usize,
+    #[serde(default)]
+    pub retired: usize,
+    /// Those of the heard whose readings have stopped.
+    #[serde(default)]
+    pub without_readings: usize,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -59,6 +77,13 @@ pub struct NodeHealth {
     pub state: Liveness,
     /// Since it was last known to be running.
     pub heard_s_ago: Option<f64>,
+    /// The age of its latest reading.
+    pub reading_s_ago: Option<f64>,
+    /// It is a sensor that has been heard for `silent_after_s` since then, so its application may have died.
+    #[serde(default)]
+    pub readings_have_stopped: bool,
+    /// For a silent node, the last of the silent or retired nodes that follow it on its path. That is the likely cause.
+    pub behind: Option<NodeId>,
     /// The latest that has come, and its age.
     pub health: Option<Health>,
     pub health_s_ago: Option<f64>,
@@ -86,11 +111,21 @@ pub enum Liveness {
     Revoked,
     Heard,
     NeverHeard,
+    Retired,
 }
-named!(Liveness, "a node's state", Silent = "silent", Revoked = "revoked", Heard = "heard", NeverHeard = "never_heard");
+named!(
+    Liveness,
+    "a node's state",
+    Silent = "silent",
+    Revoked = "revoked",
+    Heard = "heard",
+    NeverHeard = "never_heard",
+    Retired = "retired"
+);
 
-fn liveness(known: &Known, post: &Post, now: Moment) -> Liveness {
+pub(super) fn liveness(known: &Known, post: &Post, now: Moment) -> Liveness {
     match known.alive {
+        _ if known.is_retired => Liveness::Retired,
         _ if known.is_revoked => Liveness::Revoked,
         _ if known.node == post.me => Liveness::Heard,
         None => Liveness::NeverHeard,
@@ -118,12 +153,18 @@ fn add_paths(nodes: &mut [NodeHealth], post: &Post) {
 
 fn survey(post: &Post) -> Vec<NodeHealth> {
     post.with(|picture, now| {
-        let of = |known @ Known { node, name, role, alive, health, .. }: Known| NodeHealth {
+        let is_down = |hop: &Known| matches!(liveness(hop, post, now), Liveness::Silent | Liveness::Retired);
+        let of = |known @ Known { node, name, role, alive, health, reading, .. }: Known| NodeHealth {
             node,
             name: name.map(str::to_owned),
             role,
             state: liveness(&known, post, now),
             heard_s_ago: alive.map(|at| now.seconds_since(at)),
+            reading_s_ago: reading.map(|reading| now.seconds_since(reading.at)),
+            readings_have_stopped: role == Some(Role::Sensor)
+                && liveness(&known, post, now) == Liveness::Heard
+                && alive.zip(reading).is_some_and(|(alive, reading)| alive.since(reading.at) > post.silent_after),
+            behind: picture.nodes.silent_on_the_way(node, is_down).filter(|_| !known.is_retired).map(|it| it.node),
             health: health.map(|checkup| checkup.health.clone()),
             health_s_ago: health.map(|checkup| now.seconds_since(checkup.at)),
             path: Vec::new(),
@@ -137,6 +178,15 @@ fn count(nodes: &[NodeHealth], state: Liveness) -> usize {
     nodes.iter().filter(|node| node.state == state).count()
 }
 
+fn cut_off(nodes: &[NodeHealth]) -> Vec<CutOff> {
+    let mut counts = BTreeMap::<NodeId, usize>::new();
+    nodes.iter().filter_map(|one| one.behind).for_each(|cause| *counts.entry(cause).or_default() += 1);
+    let cause = |it: &NodeHealth| Some(CutOff { node: it.node, name: it.name.clone(), behind: *counts.get(&it.node)? });
+    let mut causes: Vec<_> = nodes.iter().filter_map(cause).collect();
+    causes.sort_by_key(|cause| Reverse(cause.behind));
+    causes
+}
+
 /// The health of the other nodes, and which are silent or revoked
 #[utoipa::path(
     get, path = "/v1/post/health", operation_id = "fleet_health", params(Narrowing),
@@ -144,11 +194,16 @@ fn count(nodes: &[NodeHealth], state: Liveness) -> usize {
 )]
 pub(crate) async fn list(State(post): State<Post>, Query(query): Query<Narrowing>) -> Json<FleetHealth> {
     let mut nodes = survey(&post);
-    let [silent, revoked, heard, never_heard] =
-        [Liveness::Silent, Liveness::Revoked, Liveness::Heard, Liveness::NeverHeard].map(|state| count(&nodes, state));
+    let [silent, revoked, heard, never_heard, retired] =
+        std::array::from_fn(|index| count(&nodes, Liveness::ALL[index]));
+    let (without_readings, cut_off) = (nodes.iter().filter(|one| one.readings_have_stopped).count(), cut_off(&nodes));
     nodes
         .retain(|one| query.node.is_none_or(|node| node == one.node.0) && query.state.is_none_or(|it| it == one.state));
-    nodes.sort_by_key(|one| (one.state, Reverse(one.health.as_ref().map(|it| (it.oldest_s, it.store_percent)))));
+    nodes.sort_by_key(|one| {
+        let silent_s = one.heard_s_ago.filter(|_| one.state == Liveness::Silent).map(|seconds| seconds as u64);
+        let strain = one.health.as_ref().map(|it| (it.oldest_s, it.store_percent));
+        (one.state, one.behind, !one.readings_have_stopped, silent_s, Reverse(strain))
+    });
     if let Some(name) = &query.lowest {
         let gauge = |one: &NodeHealth| one.health.as_ref()?.gauges.get(name).copied();
         nodes.retain(|one| gauge(one).is_some());
@@ -156,7 +211,11 @@ pub(crate) async fn list(State(post): State<Post>, Query(query): Query<Narrowing
     }
     nodes.truncate(query.max.unwrap_or(DEFAULT_PAGE));
     add_paths(&mut nodes, &post);
-    Json(FleetHealth { counts: Counts { silent, revoked, heard, never_heard }, nodes })
+    Json(FleetHealth {
+        counts: Counts { silent, revoked, heard, never_heard, retired, without_readings },
+        nodes,
+        cut_off,
+    })
 }
 
 /// The same for Prometheus, with about ten series for each node that has been heard

@@ -18,6 +18,7 @@ use crate::Post;
 use crate::archive::database::{Point, Question};
 use crate::clock::{Moment, rfc3339};
 use crate::orders::unknown;
+use crate::picture::nodes::Known;
 
 const DEFAULT_SPAN_S: u32 = 3600;
 /// An answer in JSON is made whole in memory.
@@ -54,6 +55,12 @@ pub(crate) struct Stretch {
     span_s: Option<u32>,
     /// Sums up the readings of each such time. Without it, each reading that is still kept is given by itself.
     step_s: Option<u32>,
+}
+
+impl Stretch {
+    fn start(&self, now: Moment) -> Moment {
+        now.minus(Duration::from_secs(self.span_s.unwrap_or(DEFAULT_SPAN_S).into()))
+    }
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -139,7 +146,14 @@ pub(crate) async fn csv(
 ) -> Result<impl IntoResponse, Failure> {
     let nodes: Vec<_> = match stretch.node {
         Some(node) => vec![known(&post, node)?],
-        None => post.with(|picture, _| picture.nodes.all().map(|known| known.node).collect()),
+        None => {
+            let (archive, from) = (post.archive.clone(), stretch.start(post.now()));
+            let found = spawn_blocking(move || archive.nodes_since(from)).await.ok().flatten();
+            // One that has sent a reading is asked for in any case, since damage may have taken its rows.
+            let may_have_any =
+                |it: &Known| it.reading.is_some() || found.as_ref().is_none_or(|all| all.contains(&it.node));
+            post.with(|picture, _| picture.nodes.all().filter(may_have_any).map(|known| known.node).collect())
+        }
     };
     // A few seconds between the two clocks must not put an hour's row in the hour before.
     let unit_ms = if stretch.step_s >= Some(3600) { 60_000 } else { 1 };
@@ -181,7 +195,7 @@ fn read<T: Send + 'static, W: Fn(Series) -> anyhow::Result<T> + Copy + Send + 's
     now: Moment,
     write: W,
 ) -> impl Stream<Item = anyhow::Result<T>> + use<T, W> {
-    let span = now.minus(Duration::from_secs(stretch.span_s.unwrap_or(DEFAULT_SPAN_S).into()))..Moment(now.0 + 1);
+    let span = stretch.start(now)..Moment(now.0 + 1);
     let step_ms = 1000 * i64::from(stretch.step_s.unwrap_or(0));
     let question = Question { node, field: stretch.field.clone(), span, step_ms };
     stream::try_unfold(Some(None), move |from| {

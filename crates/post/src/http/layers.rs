@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
-use super::nodes::GEOJSON;
+use super::geojson::GEOJSON;
 use crate::Post;
 use crate::orders::{check_name, unknown};
 use crate::share::Drawing;

@@ -2,13 +2,14 @@
 
 pub mod alerts;
 pub mod files;
+mod geojson;
 pub mod groups;
 pub mod health;
 pub mod history;
 pub mod layers;
-mod nodes;
 mod overview;
 mod page;
+pub mod retired;
 pub mod rules;
 pub(crate) mod tasks;
 pub mod webhook;
@@ -55,6 +56,7 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/fields/{name}", get(history::values))
         .route("/v1/post/history", get(history::json))
         .route("/v1/post/history.csv", get(history::csv))
+        .route("/v1/post/retire", post(retired::retire))
         .route("/v1/post/rules", get(rules::list))
         .route("/v1/post/rules/{rule}", put(rules::add).delete(rules::remove))
         .route("/v1/post/webhook/test", post(webhook::test))
@@ -67,8 +69,9 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/orders/{key}", get(groups::order))
         .route("/v1/post/orders/{key}/cancel", post(groups::cancel))
         .route("/v1/post/tasks", get(tasks::list))
-        .route("/v1/post/nodes.geojson", get(nodes::geojson))
-        .route("/v1/post/nodes/{node}", get(nodes::show))
+        .route("/v1/post/nodes.geojson", get(geojson::nodes))
+        .route("/v1/post/alerts.geojson", get(geojson::alerts))
+        .route("/v1/post/nodes/{node}", get(geojson::node))
         .route("/v1/post/openapi.json", get(async || Json(openapi())))
         .route("/console/overview", get(overview::overview))
         .with_state(state)
@@ -87,6 +90,7 @@ pub(crate) fn routes(state: Post) -> Router {
     history::values,
     history::json,
     history::csv,
+    retired::retire,
     rules::list,
     rules::add,
     rules::remove,
@@ -106,8 +110,9 @@ pub(crate) fn routes(state: Post) -> Router {
     groups::order,
     groups::cancel,
     tasks::list,
-    nodes::geojson,
-    nodes::show,
+    geojson::nodes,
+    geojson::node,
+    geojson::alerts,
 ))]
 struct Document;
 

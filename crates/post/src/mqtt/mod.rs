@@ -53,6 +53,7 @@ use crate::{Post, settings};
 
 /// The name under which the bridge owns the inbox and the reports.
 const READER: &str = "mqtt";
+pub const RECORD_NAME: &str = "mqtt.record";
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 /// How often a connection under another client id must fail before the broker is taken to allow none.
 const TRIES: usize = 3;
@@ -84,7 +85,7 @@ impl Bridge {
             .clone()
             .unwrap_or_else(|| format!("embermesh-{}-{:.8}", post.me, fleet.to_hex().as_str()));
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
-        let recorder = Some(Recorder::open_anywhere(folder.join("mqtt.record"))?);
+        let recorder = Some(Recorder::open_anywhere(folder.join(RECORD_NAME))?);
         post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
         let acks: [Arc<Acks>; 2] = Default::default();
         let alarms = Arc::new(Alarms::new(post.clone(), &topic, settings.may_drop.contains(&Kind::Alarm)));

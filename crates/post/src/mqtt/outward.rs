@@ -28,6 +28,8 @@ const LONG_POLL: Duration = Duration::from_secs(60);
 const END_SLACK: Duration = Duration::from_secs(10);
 /// The node goes through its whole inbox for the answer.
 const ENDED_EVERY: Duration = Duration::from_secs(5);
+/// In a long inbox, the bridge rests this many times as long as that took.
+const REST_PER_SEARCH: u32 = 200;
 const ROUND: Duration = Duration::from_secs(1);
 
 /// Follows one log. It outlasts a connection.
@@ -45,7 +47,7 @@ pub struct Reader {
     /// When to look for alerts and tasks further on. `None` while the log is drained.
     urgent_due: Option<Instant>,
     /// One for each [`Passing`].
-    lookouts: [Lookout; 2],
+    lookouts: [Lookout; 3],
     /// How far the search for reports that can pass has come, and the messages of which one could not.
     passing_reports: (Option<Vantage>, HashSet<MessageId>),
     owner: LogOwner,
@@ -56,12 +58,14 @@ pub struct Reader {
 enum Passing {
     /// Alerts and tasks pass a backlog or a file.
     Urgent,
-    /// Anything passes what nobody takes.
-    Any,
+    /// Anything passes what nobody takes, as soon as it comes.
+    New,
+    /// What was not taken then is offered again in its turn. That goes slowly for as long as nobody takes any.
+    Again,
 }
 
-fn new_lookouts() -> [Lookout; 2] {
-    [Lookout::for_urgent(), Lookout::default()]
+fn new_lookouts() -> [Lookout; 3] {
+    [Lookout::for_urgent(), Lookout::default(), Lookout::default()]
 }
 
 /// What has been taken before its turn, and is not to be published again.
@@ -69,6 +73,7 @@ fn new_lookouts() -> [Lookout; 2] {
 struct Ahead {
     entries: BTreeMap<FlowId, Ranges>,
     reports: HashSet<Vec<u8>>,
+    count: u64,
 }
 
 impl Ahead {
@@ -84,6 +89,7 @@ impl Ahead {
     }
 
     fn insert(&mut self, Item { id, content, .. }: &Item) {
+        self.count += 1;
         match content {
             Content::Report(payload) => _ = self.reports.insert(payload.clone()),
             _ => self.entries.entry(id.flow).or_default().insert_one(id.seq),
@@ -184,10 +190,10 @@ impl Reader {
         }
         // A bridge that is not the owner must skip nothing.
         let Some(_) = self.look().await else { return };
-        let request = Request::ListEnded { max_entries: PAGE_ITEMS };
+        let (request, asked) = (Request::ListEnded { max_entries: PAGE_ITEMS }, Instant::now());
         let Ok(Reply::Ended(mut ended)) = self.post.node.call(request).await else { return };
         if ended.len() < PAGE_ITEMS {
-            self.ended_due = Instant::now() + ENDED_EVERY;
+            self.ended_due = Instant::now() + (asked.elapsed() * REST_PER_SEARCH).clamp(ENDED_EVERY, LONG_POLL);
         }
         ended.retain(|&id| !self.ahead.has_entry(id));
         let moment = self.post.now();
@@ -200,7 +206,12 @@ impl Reader {
     async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
         let until = Instant::now() + ROUND;
         match self.log {
-            Log::Inbox => self.publish_ahead(broker, Passing::Any).await?,
+            Log::Inbox => {
+                if self.lookouts[Passing::New as usize].is_at_end() {
+                    self.publish_ahead(broker, Passing::Again).await?;
+                }
+                self.publish_ahead(broker, Passing::New).await?;
+            }
             Log::Reports => self.publish_reports_ahead(broker, until).await?,
         }
         sleep_until(until).await;
@@ -359,11 +370,11 @@ impl Reader {
         let until = Instant::now() + ROUND;
         let is_wanted = |message: &Delivery| match passing {
             Passing::Urgent => matches!(message.id.flow.class, Class::Alert | Class::Task),
-            Passing::Any => true,
+            Passing::New | Passing::Again => true,
         };
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| self.log == Log::Inbox) {
             let Some(position) = self.look().await else { break };
-            let wait = if passing == Passing::Urgent { Duration::ZERO } else { left };
+            let wait = if passing == Passing::New { left } else { Duration::ZERO };
             let lookout = &mut self.lookouts[passing as usize];
             // Until they are all taken, in case the connection ends first.
             let before = lookout.clone();
@@ -376,15 +387,17 @@ impl Reader {
                 .filter(|it| it.id.flow.class != Class::Task)
                 .map(|it| Item::of_entry(Entry::Message(it), None, now))
                 .collect();
+            let taken_before = self.ahead.count;
             let progress = self.offer(broker, items, None).await?;
+            let is_in_vain = self.ahead.count == taken_before;
             let lookout = &mut self.lookouts[passing as usize];
             if progress != Progress::Partial {
                 *lookout = after;
             }
-            if progress == Progress::Stuck {
+            if passing == Passing::Again || (passing == Passing::Urgent && progress == Progress::Stuck) {
                 lookout.look_again();
             }
-            if passing == Passing::Urgent && lookout.is_at_end() {
+            if (passing != Passing::New && lookout.is_at_end()) || (passing == Passing::Again && is_in_vain) {
                 break;
             }
         }

@@ -20,7 +20,18 @@ fn kind_and_value(term: &str) -> (String, &str) {
 
 impl Post {
     /// A named group comes first, so no name is ever taken for anything else.
+    ///
+    /// It leaves out the retired.
     pub(crate) async fn recipients(&self, words: &str) -> Result<BTreeSet<NodeId>, Failure> {
+        self.in_service(&self.all_meant_by(words).await?)
+    }
+
+    pub(super) fn in_service(&self, nodes: &BTreeSet<NodeId>) -> Result<BTreeSet<NodeId>, Failure> {
+        let left: BTreeSet<_> = self.with(|picture, _| picture.nodes.in_service(nodes).collect());
+        if left.is_empty() { Err(Failure::bad_request("all of those nodes are retired")) } else { Ok(left) }
+    }
+
+    pub(crate) async fn all_meant_by(&self, words: &str) -> Result<BTreeSet<NodeId>, Failure> {
         if words.len() > MAX_CHARACTERS {
             return Err(Failure::bad_request("that list is too long; give it as `members`"));
         }

@@ -264,6 +264,18 @@ impl Order {
         }
     }
 
+    /// The counts without the retired members that do not have it, and how many those are.
+    pub fn counts_in_service(&self, tasks: &Tasks, retired: impl Iterator<Item = NodeId>) -> (Counts, u64) {
+        let (mut counts, mut left_out) = (self.counts(tasks), 0);
+        let states = retired.filter(|node| self.members.contains_key(node)).map(|node| self.state_of(node, tasks));
+        for state in states.filter(|state| !state.has_it()) {
+            counts.entry(state).and_modify(|count| *count = count.saturating_sub(1));
+            left_out += 1;
+        }
+        counts.retain(|_, count| *count > 0);
+        (counts, left_out)
+    }
+
     /// The same as counting [`Self::states`]. Unless it waits for a file, no task is looked up.
     pub fn counts(&self, tasks: &Tasks) -> Counts {
         if self.after.is_some() {
@@ -289,6 +301,8 @@ pub fn fold(name: &str) -> String {
 pub fn combine(counts: &Counts) -> OrderState {
     if counts.keys().any(|&state| state <= TaskState::Overdue) {
         OrderState::Waiting
+    } else if counts.is_empty() {
+        OrderState::Incomplete
     } else if counts.keys().all(|&state| state == TaskState::Done) {
         OrderState::Done
     } else if counts.keys().all(|state| matches!(state, TaskState::Done | TaskState::Delivered)) {

@@ -34,6 +34,8 @@ pub struct Nodes {
     sightings: Table<NodeId, Sighting>,
     /// The highest generation of keys that each has been announced with.
     announced: BTreeMap<NodeId, u16>,
+    /// Those that an operator has written off.
+    pub retired: Table<NodeId, ()>,
     trails: BTreeMap<NodeId, BTreeMap<(Moment, MessageId), Place>>,
 }
 
@@ -111,6 +113,7 @@ pub struct Known<'a> {
     pub is_revoked: bool,
     /// It has keys that are not revoked, whether or not it has been heard to use them.
     pub has_keys: bool,
+    pub is_retired: bool,
 }
 
 impl Place {
@@ -205,12 +208,14 @@ impl Nodes {
             enrolled,
             sightings: Table::load("nodes", saved)?,
             announced: BTreeMap::new(),
+            retired: Table::load("retired", saved)?,
             trails: BTreeMap::new(),
         })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.sightings.take_rows(which, out);
+        self.retired.take_rows(which, out);
     }
 
     pub fn get(&self, node: NodeId) -> Option<Known<'_>> {
@@ -223,10 +228,19 @@ impl Nodes {
             is_revoked: seen
                 .is_some_and(|seen| seen.revoked.is_some_and(|it| !it.has_successor || seen.alive <= Some(it.at))),
             has_keys: seen.and_then(|seen| seen.revoked).is_none_or(|revoked| revoked.has_successor),
+            is_retired: self.retired.contains_key(&node),
             health: seen.and_then(|seen| seen.health.as_ref()),
             reading: seen.and_then(|seen| seen.reading.as_ref()),
             place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|enrolled| enrolled.place)),
         })
+    }
+
+    pub fn in_service<'a>(&'a self, nodes: &'a BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
+        nodes.iter().copied().filter(|node| !self.retired.contains_key(node))
+    }
+
+    pub fn set_retired(&mut self, node: NodeId, is_retired: bool) {
+        if is_retired { self.retired.insert(node, ()) } else { _ = self.retired.remove(&node) }
     }
 
     pub fn has_several_posts(&self) -> bool {

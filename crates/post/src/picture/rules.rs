@@ -15,8 +15,8 @@ use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::judging::Evidence;
 pub(super) use self::judging::{BETWEEN_RULES, words_of};
+pub use self::judging::{Evidence, values_in};
 pub use self::rule::{Rule, Threshold};
 use self::silence::Silences;
 use self::spares::GivenWay;

@@ -49,7 +49,19 @@ impl Topic {
     pub const ALL: [Self; 4] = [Self::Alerts, Self::Commands, Self::Nodes, Self::Layers];
 }
 
+/// A retirement goes as a rule with these words and its node's number, which a post of 0.6.0 passes on and cannot read.
+const RETIRED: &str = "retired ";
+
 impl Key {
+    pub fn of_retirement(node: NodeId) -> Self {
+        Self::Rule(format!("{RETIRED}{node}"))
+    }
+
+    pub fn retired_node(&self) -> Option<NodeId> {
+        let Self::Rule(text) = self else { return None };
+        text.strip_prefix(RETIRED)?.parse().ok().map(NodeId)
+    }
+
     pub fn topic(&self) -> Topic {
         match self {
             Self::Alert(_) | Self::Acknowledgement(_) => Topic::Alerts,

@@ -46,6 +46,7 @@ impl Picture {
 
     fn shows(&self, key: &Key) -> bool {
         match key {
+            _ if key.retired_node().is_some() => false,
             &Key::Alert(print) => self.alerts.has_or_is_full(print),
             Key::Rule(rule) => self.rules.has(rule),
             Key::Group(name) => self.groups.members.contains_key(name),
@@ -75,6 +76,10 @@ impl Picture {
             }
         }
         self.groups.members.changed().into_iter().for_each(|name| self.publish_group(name, now));
+        for node in self.nodes.retired.changed() {
+            let value = if self.nodes.retired.contains_key(&node) { Value::Present } else { Value::Removed };
+            self.publish_edit(Key::of_retirement(node), value, now);
+        }
         for rule in self.rules.changed() {
             let value = if self.rules.has(&rule) { Value::Present } else { Value::Removed };
             self.publish_edit(Key::Rule(rule), value, now);
@@ -265,6 +270,9 @@ impl Picture {
     fn show(&mut self, key: &Key, now: Moment) {
         let (Some(fact), Some((me, _))) = (self.ledger.get(key), self.ledger.me) else { return };
         let (at, prior_age_s) = (fact.at, fact.prior_age_s);
+        if let Some(node) = key.retired_node() {
+            return self.nodes.set_retired(node, fact.value == Value::Present);
+        }
         match (key, &fact.value) {
             (&Key::Reading(node), Value::Reading(said)) => {
                 let reading = said.heard(fact, None);
@@ -380,6 +388,22 @@ mod tests {
         let told = other.ledger.value(&Key::Reading(NodeId(2)));
         assert!(matches!(told, Some(Value::Reading(Said { hops: 3, .. }))), "{told:?}");
         assert!(other.nodes.get(NodeId(2)).unwrap().reading.unwrap().may_be_older);
+    }
+
+    #[test]
+    fn a_retirement_and_its_undoing_reach_the_other_posts() {
+        let [mut one, mut other] = [1, 2].map(|post| crate::picture::testing::post_among(&[1, 2], post, &[]));
+        one.nodes.set_retired(NodeId(7), true);
+        other.nodes.set_retired(NodeId(8), true);
+        one.exchange_with(&mut other, Moment(1));
+        other.nodes.set_retired(NodeId(7), false);
+        one.exchange_with(&mut other, Moment(2));
+        for post in [one, other] {
+            assert_eq!(
+                (Vec::from_iter(post.nodes.retired.keys().copied()), post.rules.all()),
+                (vec![NodeId(8)], vec![])
+            );
+        }
     }
 
     #[test]

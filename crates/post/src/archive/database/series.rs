@@ -1,16 +1,19 @@
 //! Reads the past of a node's fields, a bounded part at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use embermesh_bundle::{NodeId, Wire};
+use rusqlite::OptionalExtension;
 
 use super::{Damaged, Database, Figure, HOUR_MS, MINUTE_MS, Summaries, Summary};
 use crate::clock::Moment;
 
 /// A part ends at the first new point after so many numbers. That bounds its memory, and how long it pins the log.
 const FIGURES_IN_A_PART: usize = 100_000;
+/// So many take about a tenth of a second.
+const MOST_HOURS_SURVEYED: u32 = 200_000;
 
 /// One reading, or those of a stretch of time that begins `at`.
 #[derive(Debug, PartialEq)]
@@ -77,9 +80,7 @@ impl Database {
             let is_begun = from.is_some() && span.start > hour * HOUR_MS;
             if !is_begun {
                 let Some(row) = self.hour(hour, node)? else {
-                    for minute in its_minutes {
-                        ensure!(self.readings_in(minute, node)?.is_empty(), Damaged);
-                    }
+                    ensure!(!self.has_readings(its_minutes, node)?, Damaged);
                     continue;
                 };
                 let mut figures = 0;
@@ -105,6 +106,29 @@ impl Database {
         }
         let fields = points.by_field.into_iter().map(|(number, points)| Ok((self.name_of(number)?, points)));
         Ok(Part { fields: fields.collect::<Result<_>>()?, next: next.map(|at| Moment(at.cast_unsigned())) })
+    }
+
+    /// It passes over the minutes in which no node from this one on has any.
+    fn has_readings(&self, mut minutes: Range<i64>, node: u32) -> Result<bool> {
+        let sql = "SELECT minute, node FROM readings WHERE (minute, node) >= (?, ?) ORDER BY minute, node LIMIT 1";
+        while !minutes.is_empty() {
+            let mut select = self.connection.prepare_cached(sql)?;
+            match select.query_row((minutes.start, node), |row| <(i64, u32)>::try_from(row)).optional()? {
+                Some((minute, found)) if found == node => return Ok(minutes.contains(&minute)),
+                Some((minute, found)) => minutes.start = (minute + i64::from(found > node)).max(minutes.start + 1),
+                None => break,
+            }
+        }
+        Ok(false)
+    }
+
+    /// The nodes that have a history since `from`, unless there is too much of that to look through.
+    pub fn nodes_if_few(&self, from: Moment) -> Result<Option<BTreeSet<NodeId>>> {
+        let mut select = self.connection.prepare("SELECT node FROM hours WHERE hour >= ? LIMIT ?")?;
+        let nodes =
+            select.query_map((from.0.cast_signed() / HOUR_MS, MOST_HOURS_SURVEYED), |row| row.get(0).map(NodeId))?;
+        let nodes: Vec<_> = nodes.collect::<Result<_, _>>()?;
+        Ok((nodes.len() < MOST_HOURS_SURVEYED as usize).then(|| nodes.into_iter().collect()))
     }
 
     /// The last value since `since` of each node's fields.

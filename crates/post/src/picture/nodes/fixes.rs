@@ -6,6 +6,9 @@ use crate::picture::fields::json;
 
 /// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
 pub fn position_in(body: &[u8]) -> Option<Position> {
+    if !Position::may_be_named_in(body) {
+        return None;
+    }
     let text = String::from_utf8_lossy(crate::without_byte_order_mark(body));
     // Firmware in C often sends the string's last zero too, so what follows the object is left unread.
     let (fields, Some(_)) = json::object_in(&text) else { return None };

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_bundle::{Class, MessageId};
 
-use super::Unread;
 use super::rule::Verdict;
 use super::spells::Joining;
+use super::{Threshold, Unread};
 use crate::clock::Moment;
-use crate::picture::fields::Contents;
+use crate::picture::fields::{Contents, Fields};
 use crate::picture::nodes::Heard;
 use crate::picture::{Excerpt, Picture};
 
@@ -47,6 +47,12 @@ pub fn words_of(parts: BTreeSet<String>) -> Excerpt {
 pub(super) fn findings_in(words: &str) -> Option<Vec<(&str, &str)>> {
     let finding = |part| str::strip_suffix(part, ')')?.split_once(BEFORE_A_RULE).map(|(finding, rule)| (rule, finding));
     words.split(BETWEEN_RULES).map(finding).collect()
+}
+
+/// The fields that an alert's words give as having met its rules.
+pub fn values_in(words: &str) -> Fields {
+    let of_one = |(rule, finding): (&str, &str)| rule.parse::<Threshold>().ok()?.values_in(finding);
+    findings_in(words).into_iter().flatten().filter_map(of_one).flatten().collect()
 }
 
 impl Picture {

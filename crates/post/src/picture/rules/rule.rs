@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use super::spells::CLEAR_FOR;
-use crate::picture::fields::{Contents, is_name};
+use crate::picture::fields::{Contents, Fields, is_name};
 
 pub const MOST_CONDITIONS: usize = 4;
 /// The longer signs come first.
@@ -135,10 +135,20 @@ impl Threshold {
         Vec::from_iter(self.fields().zip(values).map(|(field, value)| format!("{field} is {value}"))).join(AND)
     }
 
-    /// How far beyond its first condition a [finding](Self::finding) is.
+    /// Reads a [finding](Self::finding) back.
+    pub(super) fn values_in(&self, mut finding: &str) -> Option<Fields> {
+        let read = |field: &str| {
+            let rest = finding.strip_prefix(field)?.strip_prefix(" is ")?;
+            let value;
+            (value, finding) = rest.split_once(AND).unwrap_or((rest, ""));
+            Some((field.to_owned(), value.trim().parse().ok()?))
+        };
+        self.fields().map(read).collect()
+    }
+
+    /// How far beyond its first condition a finding is.
     pub(super) fn excess_in(&self, finding: &str) -> Option<f64> {
-        let Condition { field, sign, limit } = self.conditions.first()?;
-        let value: f64 = finding.strip_prefix(field)?.strip_prefix(" is ")?.split(' ').next()?.parse().ok()?;
+        let (Condition { sign, limit, .. }, value) = (self.conditions.first()?, self.values_in(finding)?.first()?.1);
         Some(if sign.starts_with('>') { value - limit } else { limit - value })
     }
 }

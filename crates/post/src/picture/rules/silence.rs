@@ -63,10 +63,14 @@ impl Picture {
         let (mut behind, mut due) = (BTreeMap::<NodeId, usize>::new(), BTreeMap::new());
         // Those behind a relay fall silent at about the same time as it does, and some of them sooner.
         let is_quiet = |since: Moment| now.since(since) > span / 2;
-        let sensors = self.nodes.all().filter(|known| known.role == Some(Role::Sensor) && !known.is_revoked);
+        let sensors =
+            self.nodes.all().filter(|known| known.role == Some(Role::Sensor) && !known.is_revoked && !known.is_retired);
         for (node, last) in sensors.filter_map(|it| Some((it.node, it.reading.filter(|last| is_quiet(last.at))?))) {
             let (key, is_silent) = ((rule.to_owned(), node), now.since(last.at) > span);
-            match self.nodes.silent_on_the_way(node, |hop| hop.node != me && hop.alive.is_some_and(is_quiet)) {
+            match self
+                .nodes
+                .silent_on_the_way(node, |hop| hop.node != me && !hop.is_retired && hop.alive.is_some_and(is_quiet))
+            {
                 Some(cause) => {
                     cut_off.insert(key, now);
                     *behind.entry(cause.node).or_default() += 1;
