@@ -43,6 +43,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Changing the position before serving](position-before-serving.md)
 - [Alerts pass the inbox](alerts-pass-the-inbox.md)
 - [Alarms](alarms.md)
+- [Owning an inbox once](owning-an-inbox-once.md)
+- [Backups and retirement](backups-and-retirement.md)
 - [Clear readings at another post](lulls-at-another-post.md)
 - [Sensors that sleep and still relay](sleep.md)
 - [Putting the machine to sleep](sleeping-machines.md)

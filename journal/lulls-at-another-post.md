@@ -13,7 +13,8 @@ post that was apart, the second fire had no alert, then or later.
 | Share every clear reading. Not built. | It puts the whole fleet's readings among the alerts, which cross narrow links first. |
 | **Let a missing number part them,** in a flow for any post. | The second fire has its alert at once, with the posts still apart. It does nothing for `best_post`, whose flows have no holes. |
 | Tell the first clear reading after each burst that only another post has judged. | It hid a fire at the sixth seed. The other post may have joined its burst to one of ours. |
-| **Tell the first clear reading after any burst.** | The other post then raises the next alert, which brings the next lull, and so on. It costs one small fact for each fire. |
+| Tell the first clear reading after any burst. | It still hid one. The other post had withdrawn that alert in favour of a later one, so nobody knew of its burst. |
+| **Tell the nearest clear reading on each side of every burst.** | The other post then raises the next alert, which brings the next lull, and so on. It costs two small facts for each fire. |
 
 The two in bold are in. The search also showed that a post must not withdraw another's alert under a gap, since it could not raise that again. A lull goes as a reading under an alert's key, since a post of 0.6.0 would refuse a whole packet with a new kind of fact.
 

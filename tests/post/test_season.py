@@ -1,6 +1,7 @@
 """What a post needs over a season: backups, writing off burnt nodes, and its picture for a GIS."""
 
 import json
+import os
 import shutil
 import subprocess
 import threading
@@ -66,8 +67,9 @@ def test_backups_of_a_busy_post_are_whole_and_one_brings_back_both_its_folders(r
 
 def test_a_copy_that_lacks_a_segment_is_refused_and_replaces_nothing(rig: Rig) -> None:
     post, sensor = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
-    sensor.send(Outgoing(1, Path(BINARY).read_bytes()[:6_000_000], "bulk"))
-    eventually(lambda: post.status()["inbox_unread"] == 1)
+    for _ in range(3):
+        sensor.send(Outgoing(1, os.urandom(2_000_000), "bulk"))
+    eventually(lambda: post.status()["inbox_unread"] == 3)
     assert offline(rig, "post", "backup", "backup").returncode == 0
     rig.kill(1)
     first, *others = sorted((rig.folder / "backup/data").glob("v1-*.log"))

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use embermesh_daemon::Daemon;
 use embermesh_post::backup::{Folders, Half};
+use embermesh_trust::Credentials;
 
 use crate::node::AllSettings;
 use crate::words::list;
@@ -23,7 +23,7 @@ impl Args {
     fn with_folders<T>(&self, work: impl FnOnce(Folders) -> Result<T>) -> Result<T> {
         let AllSettings { settings, post } = AllSettings::read(&self.node.settings)?;
         let post = post.context("this needs a `[post]` table in the node's settings")?;
-        work(Folders { node: &settings, post: &post, credentials: &Daemon::check(&settings)? })
+        work(Folders { node: &settings, post: &post, credentials: &Credentials::load(&settings.credentials)? })
     }
 }
 

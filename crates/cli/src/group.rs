@@ -33,7 +33,7 @@ enum Action {
     /// Create a group, or replace its members
     Set {
         name: String,
-        /// Node numbers, with commas or spaces between them
+        /// Node numbers and ranges such as 50-59, with commas or spaces between them
         #[arg(required = true)]
         members: Vec<String>,
         #[command(flatten)]
@@ -116,9 +116,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let lines = list.groups.iter().map(|(name, size)| format!("{size:6}  {name}"));
             target.print(&list, || lines.collect::<Vec<_>>().join("\n"))
         }),
-        Action::Set { name, members, target } => {
-            at_post(&target, async |client| set(&client, &target, [(name, read_members(&members)?)].into()).await)
-        }
+        Action::Set { name, members, target } => at_post(&target, async |client| {
+            set(&client, &target, [(name, read_members(&client, &members).await?)].into()).await
+        }),
         Action::Import { file, target } => {
             let groups = read_groups(&file)?;
             at_post(&target, async |client| {
@@ -173,10 +173,18 @@ fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
     Ok(groups)
 }
 
-fn read_members(words: &[String]) -> Result<BTreeSet<NodeId>> {
-    let numbers = words.iter().flat_map(|word| word.split(|c: char| c.is_whitespace() || matches!(c, ',' | ';')));
-    let node = |number: &str| number.parse().map(NodeId).map_err(|_| anyhow!("{number:?} is not a node's number"));
-    numbers.filter(|number| !number.is_empty()).map(node).collect()
+/// Only the post knows which nodes of a range exist.
+async fn read_members(client: &Client, words: &[String]) -> Result<BTreeSet<NodeId>> {
+    let items = words.iter().flat_map(|word| word.split(|c: char| c.is_whitespace() || matches!(c, ',' | ';')));
+    let mut members = BTreeSet::new();
+    for item in items.filter(|item| !item.is_empty()) {
+        if item.split_once('-').is_some_and(|(first, last)| [first, last].iter().all(|it| it.parse::<u32>().is_ok())) {
+            members.extend(client.json::<Group>("GET", &path("groups", item), NO_BODY).await?.members);
+        } else {
+            members.insert(item.parse().map(NodeId).map_err(|_| anyhow!("{item:?} is not a node's number"))?);
+        }
+    }
+    Ok(members)
 }
 
 async fn set(client: &Client, target: &Target, groups: BTreeMap<String, BTreeSet<NodeId>>) -> Result<()> {

@@ -1,6 +1,6 @@
 // The file that is to be sent in place of a task.
 
-import { byId, size } from "./text.js";
+import { byId, number } from "./text.js";
 
 const MOST_BYTES = 16 << 20;
 
@@ -11,7 +11,7 @@ export const describeFile = (file) => `${file.name}, ${file.size} bytes, changed
 
 export function inBase64(file) {
   return new Promise((resolve, reject) => {
-    if (file.size > MOST_BYTES) throw new RangeError(`a file for a group may have ${size(MOST_BYTES)}`);
+    if (file.size > MOST_BYTES) throw new RangeError(`a file for a group may have ${number(MOST_BYTES)} bytes, and this one has ${number(file.size)}`);
     const reader = new FileReader();
     reader.onload = () => resolve(reader.result.split(";base64,")[1] ?? "");
     reader.onerror = () => reject(new RangeError("the file cannot be read; choose it again"));

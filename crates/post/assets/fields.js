@@ -2,11 +2,12 @@
 
 import { call, get, inWords } from "./api.js";
 import { drawFrame } from "./chart.js";
-import { button, byId, colour, count, element, fill, note, prepare, roundUp } from "./text.js";
+import { ago, button, byId, colour, count, element, fill, note, prepare, roundUp, who } from "./text.js";
 
 const LEVELS = 5;
 /** An older value says little of the fire now, so its node stays grey. */
 const STALE_S = 3600;
+const MOST_HIGHEST = 10;
 const POINTS = 180;
 const [LEFT, TOP, BOTTOM, RIGHT] = [52, 6, 18, 4];
 
@@ -33,16 +34,16 @@ export async function fetchFields(node) {
 
 /** Returns the nodes, each with a `tone` and a `remark` if the map is coloured by a field. */
 export function colourByField(nodes, { field, values }) {
-  byId("field-legend").hidden = !field;
+  byId("field-legend").hidden = byId("highest").hidden = !field;
   if (!field) return nodes;
-  const fresh = new Map(values.filter(({ s_ago }) => s_ago < STALE_S).map(({ node, value }) => [node, value]));
-  const [least, most] = extent([...fresh.values()]);
+  const fresh = new Map(values.filter(({ s_ago }) => s_ago < STALE_S).map((it) => [it.node, it]));
+  const [least, most] = extent([...fresh.values()].map((it) => it.value));
   // Equal steps, so that one hot sensor among thousands has a colour to itself.
   const step = (most - least) / LEVELS;
   const levelOf = (value) => (value == null ? "none" : Math.min(LEVELS - 1, Math.floor((value - least) / step) || 0));
   const coloured = nodes.map((node) => {
-    const value = fresh.get(node.node);
-    return { ...node, tone: `level-${levelOf(value)}`, remark: value == null ? `no recent ${field}` : `${field} ${figure(value)}` };
+    const { value, s_ago } = fresh.get(node.node) ?? {};
+    return { ...node, tone: `level-${levelOf(value)}`, remark: value == null ? `no recent ${field}` : `${field} ${figure(value)}, ${ago(s_ago)}` };
   });
   const entry = (level, label) => {
     const made = element("li", {}, `${label} `, element("b", {}, coloured.filter(({ tone }) => tone === `level-${level}`).length));
@@ -52,6 +53,9 @@ export function colourByField(nodes, { field, values }) {
   const label = (level) => (step ? `${figure(least + level * step)} to ${figure(least + (level + 1) * step)}` : figure(least));
   const levels = Array.from({ length: fresh.size && (step ? LEVELS : 1) }, (_, level) => entry(level, label(level)));
   fill(byId("field-legend"), [...levels, entry("none", "none in the last hour")]);
+  const highest = coloured.filter(({ node }) => fresh.has(node)).sort((a, b) => fresh.get(b.node).value - fresh.get(a.node).value);
+  const peak = (node) => element("li", {}, button("link", "locate", node.node, who(node)), " ", note(node.remark));
+  fill(byId("highest"), highest.slice(0, MOST_HIGHEST).map(peak));
   return coloured;
 }
 
@@ -69,6 +73,7 @@ export function showFields({ names, rules, unread, warnings, field, history, spa
 
   byId("history-card").hidden = !history;
   if (!history) return;
+  if (byId("history-title").textContent !== `History of ${title}`) byId("history-point").textContent = "";
   byId("history-title").textContent = `History of ${title}`;
   const series = Object.entries(history.fields);
   const range = (points) => [...new Set(extentOf(points).map(figure))].join(" to ");
@@ -80,7 +85,7 @@ export function showFields({ names, rules, unread, warnings, field, history, spa
     const made = figures[index] ?? byId("history").appendChild(element("figure", {}, "", element("canvas", { role: "img" })));
     made.firstChild.replaceWith(caption(name, points));
     made.lastChild.ariaLabel = `${name} over time`;
-    return { canvas: made.lastChild, points, spanS, stepS };
+    return { name, canvas: made.lastChild, points, spanS, stepS };
   });
   charts.forEach(draw);
   byId("history-note").textContent = history.problem ?? (series.length ? "" : "No reading with a number has come in this time.");
@@ -99,7 +104,7 @@ const extent = (values) => values.reduce(([least, most], value) => [Math.min(lea
 const extentOf = (points) => extent(points.flatMap(({ min, max }) => [min, max]));
 
 /** The line is the mean, and the band runs from the least to the most, so that a short peak still shows in a week. */
-function draw({ canvas, points, spanS, stepS }) {
+function draw({ name, canvas, points, spanS, stepS }) {
   const { pen, width, height } = prepare(canvas);
   const [least, most] = extentOf(points);
   const unit = roundUp((most - least) / 4 || 1);
@@ -109,6 +114,12 @@ function draw({ canvas, points, spanS, stepS }) {
   const x = (age) => width - RIGHT - (width - RIGHT - left) * Math.min(1, age / spanS);
   const y = (value) => TOP + ((height - TOP - BOTTOM) * (top - value)) / (top - bottom);
   drawFrame(pen, { left, width, height, spanS }, [bottom, top].map((value) => [figure(value), y(value)]));
+
+  canvas.onpointermove = canvas.onpointerdown = ({ offsetX }) => {
+    const { s_ago, min, mean, max } = points.reduce((best, it) => (Math.abs(x(it.s_ago) - offsetX) < Math.abs(x(best.s_ago) - offsetX) ? it : best));
+    const spread = min < max ? ` (from ${figure(min)} to ${figure(max)})` : "";
+    byId("history-point").textContent = `${name} was ${Number(mean.toPrecision(6))}${spread}, ${ago(s_ago)}`;
+  };
 
   // A silence is left as a gap, and not drawn over.
   const gaps = points.slice(1).map((point, index) => points[index].s_ago - point.s_ago);

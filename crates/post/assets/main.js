@@ -23,7 +23,7 @@ const POLL_MS = 1500;
 const STALE_MS = 4000;
 /** The post asks its node every 2 s. */
 const HUNG_S = 10;
-const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN] = [50, 12, 8, 50];
+const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, ORDERS_SHOWN, TASKS_SHOWN] = [50, 12, 8, 20, 50];
 
 const map = new FleetMap(pickOnMap);
 /** Narrows the table of tasks, by `state`, `to` and `order`. */
@@ -35,6 +35,7 @@ let selected = [];
 let mapped = "";
 const orderPath = (key) => `/v1/post/orders/${encodeURIComponent(key)}`;
 let [everyAlert, mostAlerts, mostFiles, mostHealth, mostTasks] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN];
+let mostOrders = ORDERS_SHOWN;
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 /** Whether an operator may be counting on this page for alerts. */
 let hasBeenLive = false;
@@ -52,7 +53,7 @@ async function refresh() {
     const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile, order, fields] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
       get("/v1/post/tasks", { ...filter, max: mostTasks }),
-      get("/v1/post/orders"),
+      get("/v1/post/orders", { max: mostOrders }),
       get("/v1/post/groups"),
       get("/v1/post/files", { ...only, max: mostFiles }),
       get("/v1/post/health", { ...(only.node ? only : healthFilter), max: mostHealth }),
@@ -77,8 +78,9 @@ async function refresh() {
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
     announceFile(lastFile.files[0]);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
-    showTasks({ ...tasks, ...orders }, filter, tasks.tasks.length === mostTasks, new Map(overview.nodes.map(([node, , , , name]) => [node, name])), overview.status?.node);
-    showOrders(orders);
+    const names = new Map(overview.nodes.map(([node, , , , name]) => [node, name]));
+    showTasks({ ...tasks, ...orders }, filter, tasks.tasks.length === mostTasks, names, overview.status?.node);
+    showOrders(orders, names);
     offerFiles(orders);
     showProgress(order);
     showNode(node, chosen);
@@ -166,9 +168,10 @@ function narrowHealth(name, value) {
   if (selected.length === 1) select([]);
 }
 
-async function cancel(path, { cells: [, to, task] }) {
+async function cancel(path, opener) {
+  const [, to, task] = opener.closest("tr").cells;
   // New tasks push the rows down, perhaps just before the click.
-  if (!(await ask(`Cancel this for ${to.textContent}?\n\n${task.textContent}`))) return;
+  if (!(await ask(`Cancel this for ${to.textContent}?\n\n${task.textContent}${opener.dataset.warning ?? ""}`))) return;
   try {
     await call("POST", `${path}/cancel`);
   } catch (error) {
@@ -193,6 +196,7 @@ const ACTIONS = {
   },
   olderAlerts: () => (mostAlerts *= 4),
   olderFiles: () => (mostFiles += FILES_SHOWN),
+  olderOrders: () => (mostOrders *= 4),
   olderTasks: () => (mostTasks *= 4),
   moreHealth: () => (mostHealth *= 4),
   healthState: (state) => narrowHealth("state", state),
@@ -220,8 +224,8 @@ const ACTIONS = {
     const path = `${orderPath(mapped)}/cancel?node=${node}`;
     if (await ask(`Cancel this order for node ${node}?`)) await call("POST", path);
   },
-  cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener.closest("tr")),
-  cancelOrder: (key, opener) => cancel(orderPath(key), opener.closest("tr")),
+  cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener),
+  cancelOrder: (key, opener) => cancel(orderPath(key), opener),
 };
 
 document.onclick = async ({ target, detail }) => {

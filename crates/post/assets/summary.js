@@ -67,8 +67,10 @@ export function showNode(feature, health) {
   const { geometry, properties: node } = feature;
   const place = geometry?.coordinates.toReversed().map((degrees) => degrees.toFixed(5)).join(", ");
   const placedBy = node.position_s_ago == null ? "at enrolment" : ago(node.position_s_ago);
+  const fields = Object.entries(node).filter(([name]) => name.startsWith("field_")).map(([name, value]) => `${name.slice("field_".length)} ${value}`);
+  const numbers = node.reading_text == null && fields.length ? `; the latest numbers are ${fields.join(", ")}` : null;
   const reading = node.reading_id && [
-    element("div", { className: "body" }, excerpt({ bytes: node.reading_bytes, text: node.reading_text })),
+    element("div", { className: "body" }, excerpt({ bytes: node.reading_bytes, text: node.reading_text }), numbers),
     note(`${ago(node.reading_s_ago, node.reading_may_be_older)}, by ${node.reading_hops} ${node.reading_hops === 1 ? "hop" : "hops"}`),
   ];
   const facts = {

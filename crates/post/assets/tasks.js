@@ -61,9 +61,10 @@ function detail(task, isAlive) {
   return note((task.cancelled ? (wasTooLate ? "Cancelled too late. " : "Cancelled. ") : "") + MEANINGS[task.state]);
 }
 
-export function showOrders({ orders }) {
+export function showOrders({ orders, has_older }, names) {
+  byId("older-orders").hidden = !has_older;
   byId("orders-card").hidden = !orders.length;
-  fill(byId("orders"), orders.map((order) => orderRow(order, orders)));
+  fill(byId("orders"), orders.map((order) => orderRow(order, orders, names)));
 }
 
 function afterCancel({ overdue, delivered, done, failed }) {
@@ -86,16 +87,23 @@ export function nameFile(order, orders) {
   return namesakes.length > 1 ? `${order.file} (${namesakes.indexOf(order) + 1} of ${namesakes.length}, sent ${ago(order.sent_s_ago)})` : order.file;
 }
 
-function orderRow(order, orders) {
+function cancelButton(order, orders) {
+  const made = button("", "cancelOrder", order.key, "Cancel");
+  const waiting = orders.filter(({ after, counts }) => after === order.key && counts.held).map(({ body }) => body.text ?? "a task");
+  if (waiting.length) made.dataset.warning = `\n\nThose that lack the file then never get what waits for it: ${waiting.join("; ")}`;
+  return made;
+}
+
+function orderRow(order, orders, names) {
   const awaited = orders.find(({ key }) => key === order.after);
   const counts = Object.entries(order.counts);
-  const legend = counts.map(([state, many]) => `${number(many)} ${words(state)}`).join(", ");
+  const legend = counts.map(([state, many]) => `${number(many)} ${words(state)}`).concat(order.retired ? `${number(order.retired)} retired` : []).join(", ");
   return row(
     ago(order.sent_s_ago),
-    button("link", "order", order.key, order.group || count(counts.reduce((sum, [, many]) => sum + many, 0), "node")),
+    button("link", "order", order.key, order.group || (order.only_member ? who({ node: order.only_member, name: names.get(order.only_member) }) : count(counts.reduce((sum, [, many]) => sum + many, 0), "node"))),
     order.file ? element("span", {}, body(nameFile(order, orders)), " ", note(size(order.body.bytes))) : element("span", {}, excerpt(order.body), awaited && note(` after ${nameFile(awaited, orders)}`)),
     order.cancelled && !["delivered", "done"].includes(order.state) ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
     element("div", {}, bar(order.counts), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend), " ", button("link", "mapOrder", order.key, "Map")),
-    order.counts.held || order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
+    order.counts.held || order.counts.accepted || order.counts.handed_on ? cancelButton(order, orders) : null,
   );
 }

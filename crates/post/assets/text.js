@@ -15,9 +15,13 @@ export function fill(parent, children) {
     const old = parent.childNodes[index];
     if (!old) parent.append(child);
     else if (old.hasChildNodes() && old.cloneNode().isEqualNode(child.cloneNode())) fill(old, [...child.childNodes]);
+    else if (isSameButton(old, child)) (Object.assign(old.dataset, child.dataset), (old.className = child.className));
     else if (!old.isEqualNode(child)) old.replaceWith(child);
   });
 }
+
+/** A repeating alert adds to its button's subject, and must not take the keyboard from it. */
+const isSameButton = (old, made) => old === document.activeElement && made.dataset?.action === "acknowledge" && old.dataset.action === "acknowledge" && made.dataset.subject.endsWith(` ${old.dataset.subject}`);
 
 /** A button that names its action, so that one handler serves however often it is redrawn. */
 export function button(className, action, subject, ...children) {

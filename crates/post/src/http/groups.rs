@@ -51,6 +51,16 @@ pub struct OrderBookings {
 #[derive(Serialize, ToSchema)]
 pub struct OrderList {
     orders: Vec<OrderView>,
+    /// A greater `max` would list more.
+    has_older: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct OrdersQuery {
+    /// How many of the latest to list: 20 by default.
+    max: Option<usize>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -58,6 +68,9 @@ pub struct OrderView {
     pub key: String,
     /// Empty if it was sent to a list of members.
     pub group: String,
+    /// Absent if it has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_member: Option<NodeId>,
     pub state: OrderState,
     /// How many members' tasks are in each state.
     pub counts: BTreeMap<TaskState, u64>,
@@ -114,6 +127,7 @@ impl OrderView {
         Self {
             key: key.to_owned(),
             group: order.group.clone(),
+            only_member: order.members.keys().next().copied().filter(|_| order.members.len() == 1),
             state: combine(&counts),
             counts,
             retired,
@@ -247,14 +261,16 @@ pub(crate) async fn remove(State(post): State<Post>, Path(name): Path<String>) -
     post.save().await.map(|()| Json(Done {}))
 }
 
-/// The latest 20 orders and all that still wait, newest first
-#[utoipa::path(get, path = "/v1/post/orders", responses((status = 200, body = OrderList), Failure))]
-pub(crate) async fn orders(State(post): State<Post>) -> Json<OrderList> {
+/// The latest orders and all that still wait, newest first
+#[utoipa::path(get, path = "/v1/post/orders", params(OrdersQuery), responses((status = 200, body = OrderList), Failure))]
+pub(crate) async fn orders(State(post): State<Post>, Query(query): Query<OrdersQuery>) -> Json<OrderList> {
     post.with(|picture, now| {
         let newest = picture.groups.newest_orders().into_iter();
         let views = newest.map(|(key, order)| OrderView::brief(key, order, picture, now)).enumerate();
-        let listed = views.filter(|(index, view)| *index < ORDERS_LISTED || view.state == OrderState::Waiting);
-        Json(OrderList { orders: listed.map(|(_, view)| view).collect() })
+        let most = query.max.unwrap_or(ORDERS_LISTED);
+        let listed = views.filter(|(index, view)| *index < most || view.state == OrderState::Waiting);
+        let orders: Vec<_> = listed.map(|(_, view)| view).collect();
+        Json(OrderList { has_older: orders.len() < picture.groups.orders.len(), orders })
     })
 }
 

@@ -163,14 +163,14 @@ impl Picture {
         }
     }
 
-    /// Tells the other posts that a clear reading came here `at`, `after` one that met the rule there.
+    /// Tells the other posts that a clear reading came here `at`, after or before one that met the rule.
     ///
     /// It goes as a reading under an alert's key, which a post of 0.6.0 passes on and does not show.
-    pub(crate) fn publish_lull(&mut self, rule: String, after: MessageId, at: Moment) {
+    pub(crate) fn publish_lull(&mut self, rule: String, (beside, is_after): (MessageId, bool), at: Moment) {
         let Some((me, _)) = self.ledger.me else { return };
-        let key = Key::Alert(Print::of(((me, rule.clone()), after)));
+        let key = Key::Alert(Print::of(((me, rule.clone()), (beside, is_after))));
         if self.ledger.get(&key).is_none_or(|told| told.at.since(at).max(at.since(told.at)) >= SAME_LULL_WITHIN) {
-            let said = Said { id: after, hops: 0, body: Excerpt { bytes: 0, text: Some(rule) } };
+            let said = Said { id: beside, hops: 0, body: Excerpt { bytes: 0, text: Some(rule) } };
             self.ledger.write(key, Value::Reading(said), at, None);
         }
     }

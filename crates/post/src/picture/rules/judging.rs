@@ -111,14 +111,14 @@ impl Picture {
                 due.entry(peak.id).or_insert((peak.at, BTreeSet::new())).1.insert(words);
             }
             if is_shared {
-                lulls.extend(spells.lulls_to_tell().map(|(after, at)| (text.clone(), after, at)));
+                lulls.extend(spells.lulls_to_tell().map(|(beside, at)| (text.clone(), beside, at)));
             }
             // Most readings are clear and long after any fire, and are not worth a write for each rule.
             if is_worth_keeping || (matters && !spells.is_empty()) {
                 self.rules.spells.edit(&key);
             }
         }
-        lulls.into_iter().for_each(|(rule, after, at)| self.publish_lull(rule, after, at));
+        lulls.into_iter().for_each(|(rule, beside, at)| self.publish_lull(rule, beside, at));
         for (its_id, (at, words)) in due {
             let place = reading.place.filter(|_| its_id == id).or_else(|| self.nodes.place_at(node, at));
             let (prior_age_s, body) = (reading.prior_age_s.filter(|_| its_id == id), words_of(words));

@@ -171,14 +171,19 @@ impl Spells {
         is_news
     }
 
-    /// When this post first had a clear reading after each burst, with the last reading that met the rule before that.
-    /// Another post then raises an alert for its next burst, and so is told of the lull after that one too.
-    pub fn lulls_to_tell(&self) -> impl Iterator<Item = (MessageId, Moment)> {
-        self.bursts.iter().enumerate().filter_map(|(index, &Burst { last: (at, id), .. })| {
-            let &(from, to) = self.own_lulls.0.iter().find(|&&(_, to)| at < to)?;
-            // Within ten minutes of the burst, it may lie inside what another post knows of that.
-            let lull = at.plus(CLEAR_FOR).clamp(from, to);
-            self.bursts.get(index + 1).is_none_or(|next| lull < next.first.0).then_some((id, lull))
+    /// This post's clear readings that are nearest to each burst, each named by the burst's reading on that side.
+    ///
+    /// Another post may have bursts beyond them whose alerts it has held back or withdrawn. It then raises the nearest,
+    /// and so is told of the next lull too.
+    pub fn lulls_to_tell(&self) -> impl Iterator<Item = ((MessageId, bool), Moment)> {
+        self.bursts.iter().enumerate().flat_map(|(index, &Burst { first, last, .. })| {
+            let (lulls, earlier) = (&self.own_lulls.0, self.bursts[..index].last());
+            // Within ten minutes of the burst, one may lie inside what another post knows of that.
+            let before = lulls.iter().rfind(|it| it.0 < first.0).map(|it| first.0.minus(CLEAR_FOR).clamp(it.0, it.1));
+            let after = lulls.iter().find(|it| last.0 < it.1).map(|it| last.0.plus(CLEAR_FOR).clamp(it.0, it.1));
+            let before = before.filter(|&at| earlier.is_none_or(|earlier| earlier.last.0 < at));
+            let after = after.filter(|&at| self.bursts.get(index + 1).is_none_or(|next| at < next.first.0));
+            [before.map(|at| ((first.1, false), at)), after.map(|at| ((last.1, true), at))].into_iter().flatten()
         })
     }
 

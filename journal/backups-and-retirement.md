@@ -1,0 +1,27 @@
+# Backups and retirement
+
+## Backups
+
+A `tar` of a running post reported changed files in 5 of 25 tries. Another lost a segment to compaction, and that copy passed `check`.
+
+| option | fault |
+| --- | --- |
+| Have the node pause its commits. | A copy of gigabytes would stop the post for minutes. |
+| Hard-link the segments. | The backup's disk is usually another one. |
+| Copy whatever is there, as after a crash. | A segment that is read while it is written can have a hole before later entries, which counts as damage. |
+| **Open every segment between two readings of `synced`, and copy up to the end that it names.** | A segment that becomes a spare is emptied in place. That is rare, and the backup then fails with a clear word. |
+
+The same sum of lengths lets `check` refuse a copy that lacks a segment. A node still starts on one, as on any damage, since a sensor has nobody to ask.
+
+A backup is a folder, since SQLite can write its copy only to a file, and an archive would then need twice the room. It leaves out the MQTT bridge's record, and a restore
+keeps a record that has survived, because only a record that is newer than the disk is of use.
+
+A restore needs a stopped post. It leaves a surviving store alone unless it is told otherwise, since the usual loss is of one folder, and the other then has accepted messages that no backup has.
+
+## Retirement
+
+Each retired node is a fact of its own, so two posts that retire different nodes while apart do not clash, as they would over one shared group. The fact goes as a rule that
+0.6.0 cannot read, which such a post passes on.
+
+Groups keep their retired members, and leave them out when they are used, so an undoing restores them. No task is cancelled, for the same reason.
+A node that is heard again does not return by itself, because an operator may retire one that still runs. In return, a retirement by area spares what was heard in the last five minutes.

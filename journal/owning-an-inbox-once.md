@@ -1,0 +1,23 @@
+# Owning an inbox once
+
+## The problem
+
+The gateway and the MQTT bridge each read the inbox, presented a record, acknowledged by id and passed a stuck head, with their own code and in slightly different orders.
+The fault search played neither, and many of 0.6.0's bugs lay there.
+
+## What was done
+
+`Owner` in `client` has those steps once. A bridge supplies only its calls to the node and the places of its position and record, and the record's file is now behind a trait.
+The steps are asynchronous, as the post's `Desk` is, so the search runs them to their end in one poll against a simulated node.
+
+A state machine with explicit inputs and outputs was the other way. It would have turned each step's few lines into states, and both bridges would have needed a driver for it.
+
+`readers::bridges` plays a bridge on these steps. The bridge can crash before or after any call or write, and the node can be copied, restored or lose power between any two calls.
+It demands that nothing live is lost, that nothing settled is passed on again, and that no report is false.
+
+## What is not shared
+
+Each bridge still decides for itself what to look for beyond the head, and when. The gateway waits for room in its spool by kind, and the MQTT bridge for consumers by topic.
+The search plays a model of that part, with readings and alerts but no tasks. The gateway still falls back on dates to time its tasks.
+
+The webhook does not read the inbox at all. It takes [alarms](alarms.md) from the picture.
