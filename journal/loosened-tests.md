@@ -855,3 +855,9 @@ A second reader found it as strict.
 | --- | --- |
 | `backlogs_share_a_round_evenly` expected turns of 704, 704 and 56 bytes, and became `backlogs_share_a_round_to_within_a_frame`, with 960, 704 and 56. | **Looser** about evenness, a second reader found. It is still exact, and every claim is served. |
 | `test_a_command_that_is_slow_to_switch_the_radio_on_is_left_to_finish` has its two marker files outside the rig's folder. The next sleep's command once wrote there while the folder was being deleted. | Its waits and demands are the same. |
+
+## Two faults that an alarm set off
+
+Two tests in `test_mqtt_faults.py` cut the link or froze the post when the word "fire" went to the broker. An alarm has that word too. So the fault could come before the alert's own
+publication, and `test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired` also froze the restarted post for good. Both now wait for the alert's topic,
+which is the moment that they had before. Their waits and demands are the same. No second reader has checked this yet.

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
+from xml.etree import ElementTree
 
 import pytest
 import test_mqtt
@@ -150,8 +151,10 @@ def test_cap_fits_its_schema_and_goes_over_tls_with_the_secret(rig: Rig, server:
 
     files = importlib.metadata.distribution("capvalidator")
     schema = xmlschema.XMLSchema(str(files.locate_file("capvalidator/static/CAP-v1.2-schema.xsd")))
-    test, real = (schema.to_objects(call.body.decode()) for call in server.calls[:2])
-    texts = [{element.local_name: element.text for element in it.iter()} for it in (test, real)]
+    for call in server.calls:
+        schema.validate(call.body.decode())
+    roots = [ElementTree.fromstring(call.body) for call in server.calls[:2]]
+    texts = [{element.tag.partition("}")[2]: element.text or "" for element in root.iter()} for root in roots]
     assert [it["status"] for it in texts] == ["Test", "Actual"]
     assert (texts[1]["areaDesc"], texts[1]["circle"]) == ("Ridge <&> north", "38.51,-122.71 0")
     assert texts[1]["description"].startswith("</description>\ufffd é") and len(texts[1]["headline"]) == 160

@@ -220,7 +220,7 @@ def test_an_alert_passes_that_of_a_node_which_the_access_list_forbids(rig, broke
 
 def test_an_alert_behind_a_backlog_is_offered_again_after_a_cut(rig, broker):
     def cut_once(sent, _):
-        if b"fire" in sent and not was_cut.is_set():
+        if b"embermesh/1/alert/" in sent and not was_cut.is_set():
             was_cut.set()
             raise OSError
         return True
@@ -503,7 +503,7 @@ def test_a_task_passes_any_number_of_another_issuers_that_nobody_subscribes_to(r
 
 def test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired(rig, broker):
     def pass_it_and_lose_the_answer(sent, _):
-        if b"fire" in sent:
+        if b"embermesh/1/alert/" in sent:
             rig.nodes[1].send_signal(signal.SIGSTOP)
         return True
 

@@ -200,7 +200,8 @@ class Outbox:
 
     def _offer_readings(self, front: int, to: To) -> bool:
         """A line's batches double while the node takes all, so a node that is full is left few unused bookings."""
-        most, size, readings, saved_ats = self._batch_sizes.pop(to, 1), 0, {}, {}
+        readings: dict[int, Outgoing] = {}
+        most, size, saved_ats = self._batch_sizes.pop(to, 1), 0, {}
         for row in self._waiting.sql(READINGS_FROM, front, to, most):
             number, _, body, class_, lifetime_s, booking, saved_at, _ = row
             if not _is_sound(row) or (readings and size + len(body) > MOST_BATCH_BYTES):
