@@ -78,6 +78,8 @@ pub(super) enum Twist {
     FailWrite(NodeId),
     FailSync(NodeId),
     Keys(KeyChange),
+    /// From its next start, its modems have the other engine.
+    ChangeEngine(NodeId),
     /// A few bytes of its store go bad.
     Spoil {
         node: NodeId,
@@ -294,6 +296,7 @@ impl Case {
                 Twist::Cancel { .. } => {}
                 Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
                 Twist::Keys(change) => locksmith.change(change, &self.workload, mesh, operator)?,
+                Twist::ChangeEngine(node) => mesh.change_engine(node)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),

@@ -19,6 +19,7 @@ mod second_disks;
 mod sharing;
 mod shrink;
 mod sleep;
+mod valleys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -72,6 +73,8 @@ pub const FIRST_RADIOS: u64 = 10_500_000_000;
 pub const FIRST_FOREIGN: u64 = 10_950_000_000;
 /// The seeds from here on give cases of several of those kinds, in which every message must reach a second disk in time.
 pub const FIRST_SECOND_DISK: u64 = 12_000_000_000;
+/// The seeds from here on give valleys on modems, with steady readings and one kind of upset in each 100,000,000.
+pub const FIRST_VALLEY: u64 = 13_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

@@ -39,7 +39,7 @@ fn worst_hour(mesh: &mut Mesh) -> f64 {
 }
 
 #[test]
-fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
+pub fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
     for (profile, duty_cycle) in [(LORA, 0.1), (LORA, 0.01), (IP, 0.1), (IP, 0.01)] {
         let mut mesh = pair(profile, duty_cycle);
         mesh.run_until(1000.0);
@@ -52,7 +52,7 @@ fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
 }
 
 #[test]
-fn what_a_driver_adds_to_short_frames_is_paid_for() {
+pub fn what_a_driver_adds_to_short_frames_is_paid_for() {
     let sent_s = |padding| {
         let mut mesh = pair(LORA, 0.01);
         mesh.nodes[0].specs[0].padding = padding;
@@ -76,7 +76,7 @@ fn what_a_driver_adds_to_short_frames_is_paid_for() {
 }
 
 #[test]
-fn restarts_renew_nothing() {
+pub fn restarts_renew_nothing() {
     for (profile, every_s) in [(LORA, 0.5), (LORA, 7.0), (LORA, 90.0), (IP, 0.5), (IP, 7.0), (IP, 90.0)] {
         let mut mesh = pair(profile, 0.1);
         mesh.run_until(500.0);
@@ -92,7 +92,7 @@ fn restarts_renew_nothing() {
 }
 
 #[test]
-fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
+pub fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
     for (profile, every_s) in [(LORA, 7.0), (LORA, 200.0), (IP, 7.0), (IP, 200.0)] {
         let mut mesh = pair(profile, 0.01);
         mesh.run_until(1000.0);
@@ -110,7 +110,7 @@ fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
 
 /// The worst hour begins with full savings, and ends on a copy of the node that has never run.
 #[test]
-fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
+pub fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
     for duty_cycle in [0.01, 0.015, 0.1] {
         let mut mesh = pair(LORA, duty_cycle);
         mesh.run_until(3000.0);
@@ -125,7 +125,7 @@ fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
 }
 
 #[test]
-fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
+pub fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(3000.0);
     mesh.send(1, 0, Lane::Urgent, 220, 10);
@@ -134,7 +134,7 @@ fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
 }
 
 #[test]
-fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
+pub fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
     for (profile, count) in [(LORA, 20), (IP, 150)] {
         let mut mesh = pair(profile, 0.1);
         mesh.flood(1, 0, Lane::Normal);
@@ -147,7 +147,7 @@ fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
 }
 
 #[test]
-fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records() {
+pub fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records() {
     let mut mesh = pair(LORA, 0.1);
     mesh.flood(1, 0, Lane::Normal);
     mesh.run_until(900.0);
@@ -165,7 +165,7 @@ fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_stil
 }
 
 #[test]
-fn a_short_urgent_record_waits_only_for_its_own_airtime() {
+pub fn a_short_urgent_record_waits_only_for_its_own_airtime() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(20.0);
     // These spend all that it has, and the last arrives with nothing left in hand.
@@ -180,7 +180,7 @@ fn a_short_urgent_record_waits_only_for_its_own_airtime() {
 }
 
 #[test]
-fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
+pub fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
     let mut mesh = pair(LORA, 0.01);
     let talker = mesh.add(Role::Truck, &[LORA]);
     mesh.connect(1, talker, 0.0..FOREVER, 0.0);
@@ -193,7 +193,7 @@ fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
 }
 
 #[test]
-fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
+pub fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
     let mut mesh = pair(LORA, 0.1);
     let sensor = mesh.add(Role::Sensor, &[LORA]);
     mesh.connect(1, sensor, 0.0..FOREVER, 0.0);
@@ -215,7 +215,7 @@ fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
 }
 
 #[test]
-fn long_urgent_records_both_ways_go_in_long_frames() {
+pub fn long_urgent_records_both_ways_go_in_long_frames() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(60.0);
     mesh.flood(0, 1, Lane::Urgent);
@@ -255,7 +255,7 @@ fn busy_relay(given_long: usize) -> Mesh {
 }
 
 #[test]
-fn a_reply_that_saves_up_is_not_starved_by_frames_for_others() {
+pub fn a_reply_that_saves_up_is_not_starved_by_frames_for_others() {
     for given_long in [1, 3] {
         let mesh = busy_relay(given_long);
         for other in [0, 2, 3] {

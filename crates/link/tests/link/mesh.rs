@@ -1,5 +1,6 @@
 //! Links on the radio model in virtual time. Every record is checked as it arrives, in every test.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -19,6 +20,17 @@ pub const FOREVER: f64 = 1e6;
 /// A record starts with its number in its lane, and the time at which it was queued.
 const STAMP_BYTES: usize = 12;
 
+thread_local! {
+    static USUAL_ENGINE: Cell<Engine> = const { Cell::new(Engine::Contention) };
+}
+
+/// Plays a test with rounds on every modem. That engine leaves it to its caller whom to meet, so each node wants all of a few.
+pub fn on_rounds(test: fn()) {
+    USUAL_ENGINE.set(Engine::Rounds);
+    test();
+    USUAL_ENGINE.set(Engine::Contention);
+}
+
 pub const fn profile(rate_bps: u64, delay_ms: u64, mtu: usize) -> Profile {
     Profile::ideal(rate_bps, Duration::from_millis(delay_ms), mtu)
 }
@@ -30,7 +42,9 @@ pub const fn modem(rate_bps: u64, overhead_us: u64) -> Profile {
 
 pub fn data_sheet(profile: &Profile) -> RadioSpec {
     if profile.collisions {
-        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead).with_jitter(profile.jitter)
+        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead)
+            .with_jitter(profile.jitter)
+            .with_engine(USUAL_ENGINE.get())
     } else {
         RadioSpec::ip(profile.rate_bps, profile.mtu)
     }
@@ -178,7 +192,7 @@ impl Mesh {
             air: Air::new(seed),
             nodes: Vec::new(),
             now: Instant::ZERO,
-            engine: Engine::Contention,
+            engine: USUAL_ENGINE.get(),
             duty_cycle: 1.0,
             sent_bytes: 0,
             sent_datagrams: 0,
@@ -381,6 +395,10 @@ impl Mesh {
             self.nodes[index].check(seconds(self.now), event);
         }
         let (node, mut bytes) = (&mut self.nodes[index], Vec::with_capacity(1400));
+        if USUAL_ENGINE.get() == Engine::Rounds && node.link.take_news() {
+            let few = Vec::from_iter(node.link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer));
+            few.into_iter().for_each(|peer| node.link.want(peer, true));
+        }
         while let Some(transmit) = node.link.poll_transmit(self.now, &mut node.outbox, &mut bytes) {
             let from = node.radios[transmit.radio];
             let to = transmit.to.map(|to| match to {

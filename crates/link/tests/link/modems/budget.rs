@@ -25,12 +25,12 @@ fn speak_together(mesh: &mut Mesh) -> usize {
 }
 
 #[test]
-fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
+pub fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
     assert_eq!(speak_together(&mut bowl(modem(250_000, 500), 200)), 200);
 }
 
 #[test]
-fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
+pub fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
     let mut mesh = bowl(SUB_GHZ, 60);
     (1..60).step_by(2).for_each(|sensor| mesh.flood(sensor, sensor + 1, Lane::Urgent));
     mesh.run_until(mesh.seconds() + 300.0);
@@ -41,7 +41,7 @@ fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
 }
 
 #[test]
-fn an_only_copy_does_not_wait_for_the_budget() {
+pub fn an_only_copy_does_not_wait_for_the_budget() {
     for lane in Lane::ALL {
         let mut mesh = bowl(SUB_GHZ, 60);
         mesh.give_only_copy(1);

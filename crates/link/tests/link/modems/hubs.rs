@@ -22,7 +22,7 @@ fn around_a_post(hops_of_trucks: u64) -> Mesh {
 }
 
 #[test]
-fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
+pub fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
     let mut mesh = around_a_post(2);
     let pairs = || [0].into_iter().chain(TRUCKS).flat_map(|hub| (1..=SENSORS).map(move |sensor| (hub, sensor)));
     let ways = || pairs().flat_map(|(hub, sensor)| [(hub, sensor), (sensor, hub)]);
@@ -33,7 +33,7 @@ fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
 }
 
 #[test]
-fn a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk() {
+pub fn a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk() {
     let mut mesh = around_a_post(0);
     assert_eq!(TRUCKS.map(|truck| mesh.nodes[truck].met.len()), [0, 0]);
     mesh.set_hops(TRUCKS[0], 1);

@@ -85,7 +85,7 @@ impl Valley {
 }
 
 #[test]
-fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
+pub fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
     for (profile, seed) in MODEMS.into_iter().zip(1..) {
         let mut valley = Valley::new(profile, seed);
         let span = frames(profile, 500.0).max(30.0);
@@ -100,7 +100,7 @@ fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
 }
 
 #[test]
-fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
+pub fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
     for profile in [LORA, SUB_GHZ] {
         let run = |readings_a_frame: f64| {
             let mut valley = Valley::new(profile, 1);
@@ -118,7 +118,7 @@ fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
 }
 
 #[test]
-fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
+pub fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
     for hear_all in [true, false] {
         let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 200, 0.05);
         for (a, b) in (1..=200).flat_map(|a| (1..a).map(move |b| (a, b))).filter(|_| hear_all) {
@@ -134,7 +134,7 @@ fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
 }
 
 #[test]
-fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
+pub fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
     for profile in MODEMS {
         let mut mesh = met_pair(profile, 0.0);
         mesh.flood(1, 0, Lane::Normal);
@@ -154,7 +154,7 @@ fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
 }
 
 #[test]
-fn an_urgent_flood_does_not_starve_the_normal_lane() {
+pub fn an_urgent_flood_does_not_starve_the_normal_lane() {
     let mut mesh = met_pair(SUB_GHZ, 0.0);
     Lane::ALL.into_iter().for_each(|lane| mesh.flood(1, 0, lane));
     mesh.run_until(160.0);
@@ -163,7 +163,7 @@ fn an_urgent_flood_does_not_starve_the_normal_lane() {
 }
 
 #[test]
-fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
+pub fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
     for lane in Lane::ALL {
         let mut mesh = met_pair(Profile { delay: std::time::Duration::from_millis(2), ..LORA }, 0.0);
         mesh.flood(0, 1, lane);
@@ -179,7 +179,7 @@ fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
 
 /// Polls are lost, and other frames pass between a decline and its poll.
 #[test]
-fn a_backlog_that_was_declined_is_not_forgotten() {
+pub fn a_backlog_that_was_declined_is_not_forgotten() {
     let mut mesh = Mesh::new(1);
     for node in 0..4_usize {
         mesh.add(Role::Truck, &[SUB_GHZ]);

@@ -70,7 +70,7 @@ fn heals(seed: u64) {
 }
 
 #[test]
-fn meddling_with_handshakes_and_bursts_spoils_no_record_and_leaves_no_trace() {
+pub fn meddling_with_handshakes_and_bursts_spoils_no_record_and_leaves_no_trace() {
     for seed in 0..std::env::var("LINK_SEEDS").map_or(30, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         heals(seed);
@@ -88,7 +88,7 @@ impl Outbound for Caster {
 }
 
 #[test]
-fn a_cast_is_heard_only_whole_and_within_its_fleet_and_replays_do_not_pile_up() {
+pub fn a_cast_is_heard_only_whole_and_within_its_fleet_and_replays_do_not_pile_up() {
     for profile in [SUB_GHZ, FIELD] {
         let [mut caster, mut ours, mut theirs] = [(0, 0), (0, 1), (1, 1)].map(|(fleet, node)| {
             Link::new(enrol(fleet, node, Role::Truck, 0), &[data_sheet(&profile)], Instant::ZERO, [node as u8; 32])

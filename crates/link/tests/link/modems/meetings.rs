@@ -9,7 +9,7 @@ use super::*;
 
 /// The post answers records at once, as a node does with custody signals, so that many ride on replies.
 #[test]
-fn every_record_arrives_through_loss_and_delay_in_both_directions() {
+pub fn every_record_arrives_through_loss_and_delay_in_both_directions() {
     for seed in 0..40 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let delay = std::time::Duration::from_millis([1, 20, 20, 200, 1000][seed as usize % 5]);
@@ -30,7 +30,7 @@ fn every_record_arrives_through_loss_and_delay_in_both_directions() {
 }
 
 #[test]
-fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
+pub fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
     let mut mesh = met_pair(LORA, 0.0);
     mesh.nodes[0].relays.insert(1, 1);
     mesh.run_until(100.0);
@@ -43,7 +43,7 @@ fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
 }
 
 #[test]
-fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
+pub fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
     for (profile, limit) in MODEMS.into_iter().zip([35.0, 20.0, 6.0, 6.0]) {
         let mut mesh = met_pair(profile, 0.0);
         mesh.pause(0);
@@ -54,7 +54,7 @@ fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
 }
 
 #[test]
-fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
+pub fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
     let mut mesh = met_pair(SUB_GHZ, 0.3);
     mesh.run_until(7200.0);
     assert!(mesh.nodes.iter().all(|node| node.downs.is_empty()));
@@ -64,7 +64,7 @@ fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
 }
 
 #[test]
-fn a_peer_that_restarts_is_met_again() {
+pub fn a_peer_that_restarts_is_met_again() {
     for (profile, restarted) in [(LORA, 0), (LORA, 1), (SUB_GHZ, 0), (SUB_GHZ, 1)] {
         let mut mesh = met_pair(profile, 0.05);
         mesh.run_until(1000.0);
@@ -77,7 +77,7 @@ fn a_peer_that_restarts_is_met_again() {
 }
 
 #[test]
-fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
+pub fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
     let mut mesh = Mesh::new(1);
     let [drone, sensor] = [Role::Drone, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     let passes = || (1..=20).map(|pass| 301.3 * f64::from(pass));
@@ -92,7 +92,7 @@ fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
 }
 
 #[test]
-fn a_link_that_works_one_way_is_never_used_and_is_reported() {
+pub fn a_link_that_works_one_way_is_never_used_and_is_reported() {
     let mut mesh = Mesh::new(1);
     let [post, sensor] = [Role::Post, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(post, sensor, 0, 0.0..FOREVER, 0.0) });
@@ -104,7 +104,7 @@ fn a_link_that_works_one_way_is_never_used_and_is_reported() {
 }
 
 #[test]
-fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls() {
+pub fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls() {
     let mut mesh = Mesh::new(1);
     let [post, sensor] = [Role::Post, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(post, sensor, 0, 0.0..60.0, 0.0) });
@@ -118,7 +118,7 @@ fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls
 }
 
 #[test]
-fn a_poor_link_costs_more() {
+pub fn a_poor_link_costs_more() {
     let cost = |loss| {
         let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 1, loss);
         for reading in 1..100 {
@@ -133,7 +133,7 @@ fn a_poor_link_costs_more() {
 }
 
 #[test]
-fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
+pub fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
     let mut mesh = Mesh::new(1);
     let [a, b] = [Role::Truck; 2].map(|role| mesh.add(role, &[SUB_GHZ, TRUNK]));
     mesh.connect(a, b, 0.0..FOREVER, 0.05);
@@ -151,7 +151,7 @@ fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
 }
 
 #[test]
-fn a_meeting_that_is_closed_ends_at_both_ends() {
+pub fn a_meeting_that_is_closed_ends_at_both_ends() {
     let mut mesh = met_pair(SUB_GHZ, 0.0);
     mesh.nodes[0].link.close(id(1));
     mesh.serve(0);
@@ -161,7 +161,7 @@ fn a_meeting_that_is_closed_ends_at_both_ends() {
 
 /// A duty cycle or a long delay can keep two ends in step, so that each of their words crosses the other's.
 #[test]
-fn of_two_offers_that_cross_one_stands() {
+pub fn of_two_offers_that_cross_one_stands() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
         let far = Profile { delay: std::time::Duration::from_secs(1), ..MODEMS[3] };
@@ -177,7 +177,7 @@ fn of_two_offers_that_cross_one_stands() {
 
 /// The newcomer cannot hear the sender, whose frames drown its beacons. So the receiver has to speak first.
 #[test]
-fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
+pub fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
         let [post, relay, sender] = [Role::Post, Role::Sensor, Role::Truck].map(|role| mesh.add(role, &[LORA]));
@@ -196,7 +196,7 @@ fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
 }
 
 #[test]
-fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
+pub fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
     let seconds_to_meet = |seed| {
         let mut mesh = Mesh::new(seed);
         let [deaf, post, sensor] = [Role::Post, Role::Post, Role::Sensor].map(|role| mesh.add(role, &[LORA]));
@@ -210,7 +210,7 @@ fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
 }
 
 #[test]
-fn a_certificate_that_has_been_overheard_is_not_sent_again() {
+pub fn a_certificate_that_has_been_overheard_is_not_sent_again() {
     let mut mesh = Mesh::star(LORA, [Role::Post, Role::Sensor], 4, 0.0);
     mesh.tape = Some(Vec::new());
     mesh.run_until(30.0);

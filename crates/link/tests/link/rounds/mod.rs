@@ -3,6 +3,7 @@
 mod crowds;
 mod pairs;
 mod security;
+mod shared;
 
 use std::time::Duration;
 

@@ -1,0 +1,88 @@
+//! The tests of modems that suit both engines.
+
+use crate::modems::*;
+use crate::{duty, radios};
+
+macro_rules! also_on_rounds {
+    ($($module:ident::$test:ident,)*) => {$(
+        #[test]
+        fn $test() {
+            crate::mesh::on_rounds($module::$test);
+        }
+    )*};
+}
+
+also_on_rounds! {
+    budget::sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard,
+    budget::endless_talk_between_sensors_does_not_drown_their_post_and_never_stops,
+    budget::an_only_copy_does_not_wait_for_the_budget,
+    bursts::a_backlog_takes_most_of_what_the_modems_pauses_leave_even_through_loss,
+    bursts::senders_that_cannot_hear_one_another_take_fair_turns_at_nearly_that_rate,
+    bursts::a_carrier_takes_a_backlog_though_it_has_one_for_a_sensor_that_it_has_left,
+    bursts::a_long_chain_carries_over_a_tenth_of_the_rate,
+    carriers::a_carrier_meets_a_score_of_sensors_as_it_comes_to_them_but_not_a_whole_crowd,
+    carriers::a_carrier_that_has_left_a_lossy_link_is_given_up_in_seconds,
+    haste::no_poll_follows_a_backlog_that_has_ended,
+    haste::a_record_of_two_frames_takes_no_round_trip,
+    haste::a_relay_passes_a_record_on_before_it_replies_and_nothing_is_repeated,
+    haste::only_the_normal_lane_near_a_post_waits_for_a_casters_turn,
+    hubs::urgent_backlogs_under_three_hubs_do_not_drown_one_another,
+    hubs::a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk,
+    load::a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet,
+    load::ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass,
+    load::a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another,
+    load::a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it,
+    load::an_urgent_flood_does_not_starve_the_normal_lane,
+    load::backlogs_both_ways_share_a_link_and_do_not_saturate_it,
+    load::a_backlog_that_was_declined_is_not_forgotten,
+    meddling::meddling_with_handshakes_and_bursts_spoils_no_record_and_leaves_no_trace,
+    meddling::a_cast_is_heard_only_whole_and_within_its_fleet_and_replays_do_not_pile_up,
+    meetings::every_record_arrives_through_loss_and_delay_in_both_directions,
+    meetings::a_record_and_its_answer_take_two_frames_and_26_bytes_more,
+    meetings::a_dead_peer_is_given_up_in_time_to_take_another_way,
+    meetings::an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone,
+    meetings::a_peer_that_restarts_is_met_again,
+    meetings::a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go,
+    meetings::a_link_that_works_one_way_is_never_used_and_is_reported,
+    meetings::a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls,
+    meetings::a_poor_link_costs_more,
+    meetings::two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems,
+    meetings::a_meeting_that_is_closed_ends_at_both_ends,
+    meetings::of_two_offers_that_cross_one_stands,
+    meetings::a_post_can_call_a_node_that_is_receiving_an_urgent_backlog,
+    meetings::a_sensor_whose_calls_to_one_post_fail_soon_calls_another,
+    meetings::a_certificate_that_has_been_overheard_is_not_sent_again,
+    outside::another_networks_packets_hold_nothing_up,
+    outside::a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again,
+    rations::a_backlog_that_is_short_of_airtime_is_never_forgotten,
+    rations::polls_of_such_a_backlog_do_not_hold_back_the_answers_to_it,
+    rations::tries_of_a_silent_peer_leave_the_savings_alone,
+    security::replayed_and_reflected_datagrams_do_nothing,
+    security::a_replay_neither_keeps_a_departed_peer_nor_brings_it_back,
+    security::damaged_datagrams_and_noise_do_nothing,
+    security::records_and_certificates_are_not_readable_on_air,
+    security::a_modem_of_another_fleet_is_reported_and_never_met,
+    security::the_largest_node_numbers_meet_within_the_smallest_mtu,
+    security::a_banned_node_is_dropped_and_refused_but_its_replacement_is_not,
+    duty::a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more,
+    duty::what_a_driver_adds_to_short_frames_is_paid_for,
+    duty::restarts_renew_nothing,
+    duty::a_crash_loop_that_hands_on_its_savings_spends_them_only_once,
+    duty::savings_and_a_repeated_first_start_stay_within_the_allowance,
+    duty::at_one_percent_a_radio_saves_up_for_ten_full_frames,
+    duty::a_backlog_leaves_airtime_for_a_burst_of_urgent_records,
+    duty::a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records,
+    duty::a_short_urgent_record_waits_only_for_its_own_airtime,
+    duty::a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog,
+    duty::a_relay_costs_more_for_as_long_as_it_is_short_of_airtime,
+    duty::long_urgent_records_both_ways_go_in_long_frames,
+    duty::a_reply_that_saves_up_is_not_starved_by_frames_for_others,
+    radios::a_meeting_moves_to_a_better_radio_and_back,
+    radios::an_idle_meeting_outlives_its_radio,
+    radios::a_better_radio_that_works_one_way_is_not_used,
+    radios::a_better_radio_with_a_longer_delay_neither_stalls_a_meeting_nor_keeps_it_probing,
+    radios::cost_follows_loss_but_is_seldom_reported,
+    radios::a_meeting_leaves_a_fast_radio_that_fails_its_data,
+    radios::a_fast_radio_that_has_failed_is_used_again_once_it_works,
+    radios::ends_that_rank_two_modems_differently_settle_on_one,
+}
