@@ -10,6 +10,7 @@ use super::{Child, Host, Turn};
 use crate::lane::Lane;
 use crate::meeting::PLACING_BYTES;
 use crate::station::Station;
+use crate::timing::PAUSE;
 use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, KNOCK_BYTES, Need, Note, Rank};
 
 /// A turn whose time is further past, as after a pause, would spoil the next.
@@ -39,8 +40,13 @@ impl Child {
         if !turn.is_begun {
             self.waited = self.promised.map_or(Duration::ZERO, |(from, _)| now - from);
         }
-        let bytes = turn.bytes.min(timing.frame_bytes);
-        let opening = Opening { bytes, later_bytes: turn.bytes - bytes, round_ends: Some(turn.round_ends) };
+        let bytes = turn.bytes.min(self.frame_bytes(station));
+        // The turn was timed for full frames.
+        let later_bytes = match bytes < turn.bytes.min(timing.frame_bytes) {
+            true => timing.bytes_of_turn(timing.turn(turn.bytes).saturating_sub(timing.airtime(bytes) + PAUSE)),
+            false => turn.bytes - bytes,
+        };
+        let opening = Opening { bytes, later_bytes, round_ends: Some(turn.round_ends) };
         let (datagram, need) = if self.joining.is_some() {
             self.write_join(opening, station, host)?
         } else {
@@ -70,12 +76,21 @@ impl Child {
         // A backlog would make an alert likelier to be lost, and run it into the next call.
         let urgent = self.meeting.as_ref().map_or(0, |it| it.waiting(Lane::Urgent));
         let most = if urgent > 0 && self.terms.books { KNOCK_BYTES + PLACING_BYTES + urgent } else { usize::MAX };
-        let bytes = if is_bold { station.timing.frame_bytes.min(most) } else { 0 };
+        let bytes = if is_bold { self.frame_bytes(station).min(most) } else { 0 };
         let opening = Opening { bytes, later_bytes: 0, round_ends: None };
         if self.joining.is_some() {
             return self.write_join(opening, station, host);
         }
         Some(self.write_frame(opening, station, host)?.0)
+    }
+
+    /// See [`Meeting::frame_limit`](crate::meeting::Meeting::frame_limit).
+    pub fn frame_limit(&self) -> Option<usize> {
+        self.meeting.as_ref()?.frame_limit()
+    }
+
+    fn frame_bytes(&self, station: &Station) -> usize {
+        self.frame_limit().unwrap_or(usize::MAX).min(station.timing.frame_bytes)
     }
 
     /// The frame that tells the parent that their meeting is over.
@@ -95,7 +110,7 @@ impl Child {
         Lane::ALL.into_iter().for_each(|lane| meeting.fill(lane, ahead, now, |out| host.pull(lane, out)));
         let booking = self.booking(station, host);
         // What it needs next is not known until the frame is cut. A longer note may overrun a turn a little, but not the MTU.
-        let is_full = opening.bytes + NOTE_BYTES > timing.frame_bytes;
+        let is_full = opening.bytes + NOTE_BYTES > self.frame_bytes(station);
         let overhead =
             FRAME_OVERHEAD + if is_full { NOTE_BYTES } else { self.with_wish(booking, station).map_or(1, Need::bytes) };
         // What comes while it waits for its turn should go in that too.

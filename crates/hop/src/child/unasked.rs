@@ -84,11 +84,12 @@ impl Child {
             host.affords_at(rank.lane(), (timing.airtime(KNOCK_BYTES) + frame.unwrap_or_default()).min(timing.frame()))
         };
         let listens_at = |rank: Rank| self.vigil.listens_at[rank.lane() as usize].max(now);
-        let reasons =
-            self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(listens_at(rank)), rank));
-        let (at, rank) = reasons.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
+        let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)), rank));
+        let heard = reasons.map(|(at, rank)| (at.max(listens_at(rank)), rank));
+        let (at, rank) = heard.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
         if now < at {
-            self.asking.ticket = None;
+            // A ticket may be for later than one waking lasts.
+            self.asking.ticket.take_if(|_| reasons.iter().all(|(at, _)| now < *at));
             return Step::WaitUntil(at);
         }
         // What is urgent does not wait for the ticket of what is not.

@@ -9,6 +9,7 @@
 //! Numbers are cut to six bits, and a parcel omits its offsets while nothing is in flight. The tag covers all of those in
 //! full, so two ends that disagree about one reject the parcel, and never misplace a byte.
 
+mod length;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -17,6 +18,7 @@ use core::ops::Range;
 
 use embermesh_bundle::{Instant, Malformed, Reader, Wire};
 
+use self::length::Length;
 use crate::cipher::{Key, TAG_BYTES};
 use crate::ditto::{Ditto, Signals};
 use crate::lane::{Lane, ReceiveLane, SendLane, order, streak_after};
@@ -58,6 +60,7 @@ pub struct Meeting {
     /// The highest number that the peer is known to have heard.
     acknowledged: u64,
     signals: Signals,
+    length: Length,
 }
 
 /// The bytes that the next parcel will hold. It must be sealed next.
@@ -102,6 +105,7 @@ impl Meeting {
             missed: 0,
             acknowledged: 0,
             signals: Signals::default(),
+            length: Length::default(),
         }
     }
 
@@ -150,6 +154,11 @@ impl Meeting {
     /// How many of the peer's parcels it knows that it has missed, since the last that left nothing in flight.
     pub fn missed(&self) -> u32 {
         self.missed.count_ones()
+    }
+
+    /// The longest datagram that may hold its parcels, while longer ones are being lost.
+    pub fn frame_limit(&self) -> Option<usize> {
+        self.length.limit()
     }
 
     /// Takes whatever is still in flight to be lost.
@@ -294,6 +303,7 @@ impl Meeting {
     }
 
     fn settle(&mut self, ranges: Ranges, has_arrived: bool, now: Instant) {
+        self.length.settle(ranges.iter().map(|range| range.clone().count()).sum(), has_arrived);
         for (lane, range) in Lane::ALL.into_iter().zip(ranges).filter(|(_, range)| !range.is_empty()) {
             if has_arrived {
                 self.sending[lane as usize].acknowledge(range);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_hop::child::Child;
 use embermesh_hop::timing::{LAG, NEVER};
 use embermesh_hop::wire::KNOCK_BYTES;
 
@@ -124,10 +125,11 @@ impl ModemEngine for Cell {
 
     fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
         let reception = &self.neighbours.all.get(&peer).filter(|_| self.meetings.contains_key(&peer))?.reception;
+        let limit = self.children.get(&peer).map_or_else(|| self.parent.frame_limit(peer), Child::frame_limit);
         Some(LinkReport {
             radio: self.radio,
             loss: reception.loss(),
-            frame_limit: None,
+            frame_limit: limit.filter(|limit| *limit < self.station.timing.frame_bytes),
             round_trip: self.round_trip(),
             is_poor: reception.is_poor(),
             heard_at: self.vigil(peer)?.proven_at,

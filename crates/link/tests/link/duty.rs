@@ -193,7 +193,7 @@ pub fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog(
 }
 
 #[test]
-pub fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
+fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
     let mut mesh = pair(LORA, 0.1);
     let sensor = mesh.add(Role::Sensor, &[LORA]);
     mesh.connect(1, sensor, 0.0..FOREVER, 0.0);
@@ -255,7 +255,7 @@ fn busy_relay(given_long: usize) -> Mesh {
 }
 
 #[test]
-pub fn a_reply_that_saves_up_is_not_starved_by_frames_for_others() {
+fn a_reply_that_saves_up_is_not_starved_by_frames_for_others() {
     for given_long in [1, 3] {
         let mesh = busy_relay(given_long);
         for other in [0, 2, 3] {

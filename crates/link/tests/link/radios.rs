@@ -18,7 +18,7 @@ fn joined_by_field_radio() -> Mesh {
 }
 
 #[test]
-pub fn a_meeting_moves_to_a_better_radio_and_back() {
+fn a_meeting_moves_to_a_better_radio_and_back() {
     let mut mesh = joined_by_field_radio();
     mesh.air.add_contact(mesh.contact(0, 1, 1, 10.0..20.0, 0.0));
     mesh.flood(0, 1, Lane::Normal);
@@ -34,7 +34,7 @@ pub fn a_meeting_moves_to_a_better_radio_and_back() {
 }
 
 #[test]
-pub fn an_idle_meeting_outlives_its_radio() {
+fn an_idle_meeting_outlives_its_radio() {
     let mut mesh = joined_by_field_radio();
     mesh.air.add_contact(mesh.contact(0, 1, 1, 0.0..20.0, 0.0));
     mesh.run_until(60.0);
@@ -42,7 +42,7 @@ pub fn an_idle_meeting_outlives_its_radio() {
 }
 
 #[test]
-pub fn a_better_radio_that_works_one_way_is_not_used() {
+fn a_better_radio_that_works_one_way_is_not_used() {
     for (speaker, hearer) in [(0, 1), (1, 0)] {
         let mut mesh = joined_by_field_radio();
         mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(speaker, hearer, 1, 0.0..FOREVER, 0.0) });
@@ -54,7 +54,7 @@ pub fn a_better_radio_that_works_one_way_is_not_used() {
 }
 
 #[test]
-pub fn a_better_radio_with_a_longer_delay_neither_stalls_a_meeting_nor_keeps_it_probing() {
+fn a_better_radio_with_a_longer_delay_neither_stalls_a_meeting_nor_keeps_it_probing() {
     for (seed, loss) in (0..30).zip([0.0, 0.1, 0.29].into_iter().cycle()) {
         for profiles in [[(1_000_000, 1000), (250_000, 300)], [(20_000_000, 1000), (20_000, 5)]] {
             let mut mesh = Mesh::new(seed);
@@ -71,7 +71,7 @@ pub fn a_better_radio_with_a_longer_delay_neither_stalls_a_meeting_nor_keeps_it_
 }
 
 #[test]
-pub fn cost_follows_loss_but_is_seldom_reported() {
+fn cost_follows_loss_but_is_seldom_reported() {
     let mut mesh = Mesh::pair(FIELD, 0.3);
     mesh.flood(0, 1, Lane::Normal);
     mesh.run_until(120.0);
@@ -95,7 +95,7 @@ fn with_a_failing_radio(seed: u64, fast_bps: u64, spoilt: f64, longest: usize) -
 }
 
 #[test]
-pub fn a_meeting_leaves_a_fast_radio_that_fails_its_data() {
+fn a_meeting_leaves_a_fast_radio_that_fails_its_data() {
     for fast_bps in [500_000, 20_000_000] {
         for (spoilt, longest) in [(0.005, 1200), (0.015, 1200), (0.03, 1200), (0.0, 90)] {
             let waits = (0..20).map(|seed| {
@@ -112,7 +112,7 @@ pub fn a_meeting_leaves_a_fast_radio_that_fails_its_data() {
 }
 
 #[test]
-pub fn a_fast_radio_that_has_failed_is_used_again_once_it_works() {
+fn a_fast_radio_that_has_failed_is_used_again_once_it_works() {
     let mut mesh = with_a_failing_radio(1, 20_000_000, 0.0, 90);
     let failure = mesh.detour.take();
     mesh.flood(0, 1, Lane::Normal);
@@ -126,7 +126,7 @@ pub fn a_fast_radio_that_has_failed_is_used_again_once_it_works() {
 }
 
 #[test]
-pub fn ends_that_rank_two_modems_differently_settle_on_one() {
+fn ends_that_rank_two_modems_differently_settle_on_one() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
         [Role::Post, Role::Truck].into_iter().for_each(|role| _ = mesh.add(role, &[SUB_GHZ; 2]));

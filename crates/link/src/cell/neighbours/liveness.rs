@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::child::Child;
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::vigil::{Patience, Vigil};
 
+use super::Neighbour;
 use crate::Oddity;
 use crate::cell::Cell;
 use crate::cell::parent::ROUND;
+use crate::ip::FEW;
 
 /// A peer is probed after so many of its beacons' intervals, or so many if it is watched or either end can move.
 const MISSED: f32 = 4.2;
@@ -21,6 +24,8 @@ const CARRIERS_SILENCE: u32 = 72;
 const TRIES: u8 = 9;
 /// Fewer will do if one end can move, or if the peer has a crowd, which would have made it call.
 const FEW_TRIES: u8 = 4;
+/// A joiner tries another neighbour after so many.
+const IGNORED_KNOCKS: u8 = 5;
 const SILENT_FRAMES: u32 = 30;
 const LEAST_SILENCE: Duration = Duration::from_secs(4);
 /// Those that have been gone for so many of their intervals are forgotten.
@@ -43,7 +48,7 @@ impl Cell {
         let mut silence = neighbour.interval.mul_f32(if is_watched { MISSED_IF_WATCHED } else { MISSED });
         if self.station.role.is_carrier() {
             // A meeting that has lasted will last.
-            let crowded = frame * CARRIERS_SILENCE * (1 + self.meetings.len() as u32 / crate::ip::FEW);
+            let crowded = frame * CARRIERS_SILENCE * (1 + self.meetings.len() as u32 / FEW);
             silence = silence.min(crowded.max(LEAST_SILENCE).max((self.station.now - met.opened_at) / 4));
         } else if !neighbour.role.is_carrier() {
             silence = silence.max(frame * LEAST_FIXED_SILENCE);
@@ -70,6 +75,7 @@ impl Cell {
             self.end_meeting(node);
             self.shun(node);
         }
+        self.leave_deaf_parent();
         if self.rolled_at + ROLL_EVERY <= now {
             self.rolled_at = now;
             self.neighbours.all.retain(|node, neighbour| {
@@ -79,6 +85,28 @@ impl Cell {
                     || self.parent.is_joining(*node)
             });
             self.forget_sleepers();
+        }
+    }
+
+    /// A node makes one join at a time, so one that is heard and does not hear must not keep it from the others.
+    fn leave_deaf_parent(&mut self) {
+        let now = self.station.now;
+        // Where a crowd is joining, knocks are lost to that.
+        let is_ignored = |child: &Child| {
+            !child.has_seat() && child.terms().crowd.get() <= FEW && child.vigil.failures >= IGNORED_KNOCKS
+        };
+        let ignoring = self.children.iter().find(|(_, child)| is_ignored(child));
+        let Some((node, deaf)) = ignoring.and_then(|(node, _)| Some((*node, self.neighbours.all.get(node)?))) else {
+            return;
+        };
+        if deaf.heard_at > deaf.heard_since {
+            self.neighbours.strangers.note(deaf.heard_at, deaf.address, Oddity::Unanswering { node });
+        }
+        let is_another = |it: &&Neighbour| it.party.node != node && !self.meetings.contains_key(&it.party.node);
+        let mut others = self.neighbours.all.values().filter(is_another);
+        if others.any(|it| it.is_fresh(now) && it.shunned_until <= now && it.depth <= deaf.depth.saturating_add(1)) {
+            self.end_meeting(node);
+            self.shun(node);
         }
     }
 

@@ -64,7 +64,9 @@ impl Parent {
             + Terms::BYTES * usize::from(crowd == 0)
             + 1
             + self.members.len() / 2048;
-        let call_bytes = timing.frame_bytes.min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
+        let limits = seats.iter().filter_map(|seat| self.members[usize::from(*seat)].frame_limit());
+        let call_bytes =
+            limits.fold(timing.frame_bytes, usize::min).min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
         let pause = Pace::pause(crowd, duty, now, &timing);

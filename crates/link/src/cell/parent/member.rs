@@ -158,6 +158,10 @@ impl Member {
         due
     }
 
+    pub fn frame_limit(&self) -> Option<usize> {
+        self.meeting.as_ref()?.frame_limit()
+    }
+
     fn is_listening(&self) -> bool {
         self.vigil.failures <= EAGER_TRIES
     }

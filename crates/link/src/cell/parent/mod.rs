@@ -95,6 +95,10 @@ impl Parent {
         self.member_mut(node).filter(|member| member.is_seated()).map(|member| &mut member.vigil)
     }
 
+    pub fn frame_limit(&self, node: NodeId) -> Option<usize> {
+        self.member(node)?.frame_limit()
+    }
+
     pub fn vigils_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Vigil)> {
         self.members.iter_mut().map(|member| (member.node, &mut member.vigil))
     }

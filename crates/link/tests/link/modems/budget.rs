@@ -30,7 +30,7 @@ pub fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
 }
 
 #[test]
-pub fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
+fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
     let mut mesh = bowl(SUB_GHZ, 60);
     (1..60).step_by(2).for_each(|sensor| mesh.flood(sensor, sensor + 1, Lane::Urgent));
     mesh.run_until(mesh.seconds() + 300.0);
@@ -41,7 +41,7 @@ pub fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() 
 }
 
 #[test]
-pub fn an_only_copy_does_not_wait_for_the_budget() {
+fn an_only_copy_does_not_wait_for_the_budget() {
     for lane in Lane::ALL {
         let mut mesh = bowl(SUB_GHZ, 60);
         mesh.give_only_copy(1);

@@ -14,7 +14,7 @@ fn share_of_rate(mesh: &mut Mesh, profile: Profile, senders: std::ops::Range<usi
 }
 
 #[test]
-pub fn a_backlog_takes_most_of_what_the_modems_pauses_leave_even_through_loss() {
+fn a_backlog_takes_most_of_what_the_modems_pauses_leave_even_through_loss() {
     let fast = modem(250_000, 500);
     for (profile, loss, least) in [(SUB_GHZ, 0.0, 0.48), (SUB_GHZ, 0.3, 0.3), (fast, 0.0, 0.3), (fast, 0.3, 0.18)] {
         let mut mesh = met_pair(profile, loss);
@@ -54,7 +54,7 @@ pub fn a_carrier_takes_a_backlog_though_it_has_one_for_a_sensor_that_it_has_left
 }
 
 #[test]
-pub fn a_long_chain_carries_over_a_tenth_of_the_rate() {
+fn a_long_chain_carries_over_a_tenth_of_the_rate() {
     let mut mesh = chain(9, 0.02);
     mesh.flood(8, 7, Lane::Normal);
     within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.1..);

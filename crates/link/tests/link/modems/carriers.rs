@@ -17,13 +17,13 @@ fn met_in_a_pass(sensors: usize) -> usize {
 }
 
 #[test]
-pub fn a_carrier_meets_a_score_of_sensors_as_it_comes_to_them_but_not_a_whole_crowd() {
+fn a_carrier_meets_a_score_of_sensors_as_it_comes_to_them_but_not_a_whole_crowd() {
     assert_eq!(met_in_a_pass(20), 20);
     assert!(met_in_a_pass(100) < 60);
 }
 
 #[test]
-pub fn a_carrier_that_has_left_a_lossy_link_is_given_up_in_seconds() {
+fn a_carrier_that_has_left_a_lossy_link_is_given_up_in_seconds() {
     for seed in 0..10 {
         let mut mesh = Mesh::new(seed);
         let [drone, sensor] = [Role::Drone, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));

@@ -7,7 +7,7 @@ use embermesh_link::{CastingTurns, Lane};
 use super::*;
 
 #[test]
-pub fn no_poll_follows_a_backlog_that_has_ended() {
+fn no_poll_follows_a_backlog_that_has_ended() {
     let mut mesh = met_pair(SUB_GHZ, 0.0);
     mesh.tape = Some(Vec::new());
     mesh.send(1, 0, Lane::Normal, 1000, 1);
@@ -18,7 +18,7 @@ pub fn no_poll_follows_a_backlog_that_has_ended() {
 }
 
 #[test]
-pub fn a_record_of_two_frames_takes_no_round_trip() {
+fn a_record_of_two_frames_takes_no_round_trip() {
     for lane in Lane::ALL {
         let mut mesh = met_pair(SUB_GHZ, 0.0);
         mesh.send(1, 0, lane, 260, 1);
@@ -28,7 +28,7 @@ pub fn a_record_of_two_frames_takes_no_round_trip() {
 }
 
 #[test]
-pub fn a_relay_passes_a_record_on_before_it_replies_and_nothing_is_repeated() {
+fn a_relay_passes_a_record_on_before_it_replies_and_nothing_is_repeated() {
     let mut mesh = chain(9, 0.0);
     mesh.tape = Some(Vec::new());
     for _ in 0..20 {
@@ -54,7 +54,7 @@ fn wait_amid_casts(hops: u64, lane: Lane, until: f64) -> f64 {
 }
 
 #[test]
-pub fn only_the_normal_lane_near_a_post_waits_for_a_casters_turn() {
+fn only_the_normal_lane_near_a_post_waits_for_a_casters_turn() {
     within("a reading's wait", wait_amid_casts(1, Lane::Normal, 70.0), 1.5..2.0);
     within("a task's", wait_amid_casts(1, Lane::Urgent, 70.0), ..0.1);
     within("a reading's, far out", wait_amid_casts(30, Lane::Normal, 70.0), ..0.1);

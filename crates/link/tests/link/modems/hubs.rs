@@ -33,7 +33,7 @@ pub fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
 }
 
 #[test]
-pub fn a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk() {
+fn a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk() {
     let mut mesh = around_a_post(0);
     assert_eq!(TRUCKS.map(|truck| mesh.nodes[truck].met.len()), [0, 0]);
     mesh.set_hops(TRUCKS[0], 1);

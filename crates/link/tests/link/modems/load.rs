@@ -100,7 +100,7 @@ pub fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
 }
 
 #[test]
-pub fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
+fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
     for profile in [LORA, SUB_GHZ] {
         let run = |readings_a_frame: f64| {
             let mut valley = Valley::new(profile, 1);
@@ -134,7 +134,7 @@ pub fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
 }
 
 #[test]
-pub fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
+fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
     for profile in MODEMS {
         let mut mesh = met_pair(profile, 0.0);
         mesh.flood(1, 0, Lane::Normal);
@@ -163,7 +163,7 @@ pub fn an_urgent_flood_does_not_starve_the_normal_lane() {
 }
 
 #[test]
-pub fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
+fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
     for lane in Lane::ALL {
         let mut mesh = met_pair(Profile { delay: std::time::Duration::from_millis(2), ..LORA }, 0.0);
         mesh.flood(0, 1, lane);

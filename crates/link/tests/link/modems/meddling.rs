@@ -88,7 +88,7 @@ impl Outbound for Caster {
 }
 
 #[test]
-pub fn a_cast_is_heard_only_whole_and_within_its_fleet_and_replays_do_not_pile_up() {
+fn a_cast_is_heard_only_whole_and_within_its_fleet_and_replays_do_not_pile_up() {
     for profile in [SUB_GHZ, FIELD] {
         let [mut caster, mut ours, mut theirs] = [(0, 0), (0, 1), (1, 1)].map(|(fleet, node)| {
             Link::new(enrol(fleet, node, Role::Truck, 0), &[data_sheet(&profile)], Instant::ZERO, [node as u8; 32])

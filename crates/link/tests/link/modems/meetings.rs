@@ -30,7 +30,7 @@ pub fn every_record_arrives_through_loss_and_delay_in_both_directions() {
 }
 
 #[test]
-pub fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
+fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
     let mut mesh = met_pair(LORA, 0.0);
     mesh.nodes[0].relays.insert(1, 1);
     mesh.run_until(100.0);
@@ -43,7 +43,7 @@ pub fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
 }
 
 #[test]
-pub fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
+fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
     for (profile, limit) in MODEMS.into_iter().zip([35.0, 20.0, 6.0, 6.0]) {
         let mut mesh = met_pair(profile, 0.0);
         mesh.pause(0);
@@ -77,7 +77,7 @@ pub fn a_peer_that_restarts_is_met_again() {
 }
 
 #[test]
-pub fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
+fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
     let mut mesh = Mesh::new(1);
     let [drone, sensor] = [Role::Drone, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     let passes = || (1..=20).map(|pass| 301.3 * f64::from(pass));
@@ -210,7 +210,7 @@ pub fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
 }
 
 #[test]
-pub fn a_certificate_that_has_been_overheard_is_not_sent_again() {
+fn a_certificate_that_has_been_overheard_is_not_sent_again() {
     let mut mesh = Mesh::star(LORA, [Role::Post, Role::Sensor], 4, 0.0);
     mesh.tape = Some(Vec::new());
     mesh.run_until(30.0);

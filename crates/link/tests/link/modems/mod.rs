@@ -2,8 +2,8 @@
 
 pub mod budget;
 pub mod bursts;
-pub mod carriers;
-pub mod haste;
+mod carriers;
+mod haste;
 pub mod hubs;
 pub mod load;
 pub mod meddling;

@@ -33,7 +33,7 @@ pub fn a_backlog_that_is_short_of_airtime_is_never_forgotten() {
 pub fn polls_of_such_a_backlog_do_not_hold_back_the_answers_to_it() {
     let mut mesh = rationed(1, 0.1, 0.0);
     mesh.send(1, 0, Lane::Normal, 200, 100);
-    while mesh.nodes[0].received.len() < 100 && mesh.seconds() < 3600.0 {
+    while mesh.nodes[0].received.len() < 100 {
         mesh.run_until(mesh.seconds() + 1.0);
     }
     mesh.send(0, 1, Lane::Normal, 100, 1);

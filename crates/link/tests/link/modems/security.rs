@@ -100,7 +100,7 @@ pub fn a_modem_of_another_fleet_is_reported_and_never_met() {
 }
 
 #[test]
-pub fn the_largest_node_numbers_meet_within_the_smallest_mtu() {
+fn the_largest_node_numbers_meet_within_the_smallest_mtu() {
     let mut links = [1, 2].map(|end| {
         let credentials = enrol(0, u32::MAX as usize - end, Role::Truck, u16::MAX);
         Link::new(credentials, &[data_sheet(&SUB_GHZ)], Instant::ZERO, [end as u8; 32])

@@ -1,6 +1,6 @@
 //! A parent and one child.
 
-use embermesh_link::Oddity;
+use embermesh_link::{CastingTurns, Oddity};
 
 use super::*;
 
@@ -153,4 +153,18 @@ fn answers_that_come_in_time_leave_repeats_prompt() {
         mesh.run_until(mesh.seconds() + 5.0);
     }
     within("the slowest", quantile(&mesh.nodes[1].waits(Lane::Urgent), 1.0), ..1.0);
+}
+
+#[test]
+fn a_reading_waits_for_a_casters_turn_and_an_alert_does_not() {
+    for (lane, wait) in [(Lane::Normal, 1.5..2.0), (Lane::Urgent, 0.0..0.1)] {
+        let mut mesh = met_pair(SUB_GHZ, 0.0);
+        mesh.run_until(200.0);
+        let (length, every) = (Duration::from_millis(500), Duration::from_secs(2));
+        let turns = CastingTurns { peer: id(0), began_at: at(199.5), length, every, until: at(210.0) };
+        mesh.nodes[1].link.expect_casts(0, turns);
+        mesh.send(1, 0, lane, 34, 1);
+        mesh.run_until(210.0);
+        within("the wait", mesh.nodes[0].waits(lane)[0], wait);
+    }
 }
