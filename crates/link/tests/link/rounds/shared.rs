@@ -1,7 +1,7 @@
 //! The tests of modems that suit both engines.
 
+use crate::duty;
 use crate::modems::*;
-use crate::{duty, radios};
 
 macro_rules! also_on_rounds {
     ($($module:ident::$test:ident,)*) => {$(
