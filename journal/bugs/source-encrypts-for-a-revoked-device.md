@@ -4,6 +4,8 @@
 
 **Fix.** A source that has identity keys uses them whenever it has no certificate in force (`keyring/src/bodies.rs`). The successor can read that at once.
 
-**Test.** `a_source_that_has_only_a_devices_revoked_certificate_encrypts_for_its_successor`.
+A post does the same. Readings and files for a revoked post are signed in place of tagged meanwhile, since a tag needs the post's certificate. That adds a signature and a certificate to each, until the successor is announced.
 
-**Left.** A post, and any node of an older fleet, still encrypts readings and files for the revoked keys until the successor is announced. The captor is shut out of every link, so it needs a copy from a relay that it also holds, or that has missed the revocation. `docs/security.md` says so.
+**Test.** `a_source_that_has_only_a_revoked_certificate_encrypts_for_the_successor`.
+
+**Left.** A node of an older fleet has no identity keys, and the posts' joint key has no number. Alerts and control messages for a revoked post keep their tags. Refusing all these as `awaiting_key` was not built: a rotation whose revocation is heard before its announcement would then refuse a fire's readings. The captor is shut out of every link, so it needs a copy from a relay that it also holds, or that has missed the revocation. `docs/security.md` says so.

@@ -140,10 +140,17 @@ impl Keyring {
         let known = self.fitting_key(flow, piece).map(|(_, key)| key);
         let fits = |key: &FlowKey| decrypt_body(piece, key).is_some();
         piece.coding.key = known.or_else(|| {
-            let SealKind::Signature(Some(source)) = &piece.head.seal else { return None };
-            let enclosed = (source.node == pairing.peer).then(|| self.credentials.pair_keys(source));
-            let introduced = enclosed.into_iter().flatten().map(|key| key.flow_key(flow)).find(fits);
-            introduced.or_else(|| self.find_key_by_number(flow, source, fits))
+            let SealKind::Signature(enclosed) = &piece.head.seal else { return None };
+            let of_peer = enclosed.iter().filter(|source| source.node == pairing.peer);
+            let pairs = of_peer.flat_map(|source| self.credentials.pair_keys(source));
+            let introduced = pairs.map(|key| key.flow_key(flow)).find(fits);
+            introduced.or_else(|| {
+                let sources = match enclosed {
+                    Some(source) => vec![(**source).clone()],
+                    None => self.certificates(flow.source).cloned().collect(),
+                };
+                sources.iter().find_map(|source| self.find_key_by_number(flow, source, fits))
+            })
         });
     }
 
@@ -162,8 +169,7 @@ impl Keyring {
     }
 
     fn key_for(&mut self, flow: &FlowId, seal: &SealKind) -> Option<FlowKey> {
-        if *seal != SealKind::Tag && self.encrypts_by_number() && !self.has_valid_keys(flow.destination) {
-            // A certificate that is revoked would give its captor the key.
+        if *seal != SealKind::Tag && self.reaches_only_by_number(flow.destination) {
             return self.key_by_number(flow);
         }
         self.derive_keys(Pairing::with(flow.destination));

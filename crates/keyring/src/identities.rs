@@ -1,6 +1,7 @@
 //! Encrypting for a node whose certificate this one lacks, under the key that follows from the two nodes' numbers.
 //!
-//! Such a piece is signed, and its seal has its source's certificate. Nothing else marks it, so its ends try this key last.
+//! Such a piece is signed, and its seal has its source's certificate unless its destination has that. Nothing else marks it, so its
+//! ends try this key last.
 
 use embermesh_bundle::{FlowId, NodeId, Role};
 use embermesh_trust::{Certificate, FlowKey, Identity};
@@ -18,6 +19,14 @@ impl Keyring {
 
     pub fn can_encrypt_for(&self, node: NodeId) -> bool {
         self.knows(node) || (self.encrypts_by_number() && node != NodeId::ANY_POST)
+    }
+
+    /// Whether all the certificates of `node` that this one has are revoked, or it has none. They would give a captor the key.
+    pub(crate) fn reaches_only_by_number(&self, node: NodeId) -> bool {
+        self.credentials.identity_keys().is_some()
+            && ![NodeId::ANY_POST, self.me().node].contains(&node)
+            && self.can_encrypt_for(node)
+            && !self.has_valid_keys(node)
     }
 
     /// It is for the destination's oldest keys in force. The destination has those, or its successor will.

@@ -273,18 +273,18 @@ fn can_read(captor: &mut Keyring, mesh: &mut Mesh, id: MessageId) -> bool {
 }
 
 #[test]
-fn a_source_that_has_only_a_devices_revoked_certificate_encrypts_for_its_successor() {
-    for from in [Truck, Sensor] {
-        let mut mesh = Fleet::WithIdentityKeys.of(&[from, Sensor, Sensor], &[(1, 2)], 4_000_000);
+fn a_source_that_has_only_a_revoked_certificate_encrypts_for_the_successor() {
+    for (from, to) in [Truck, Sensor, Post].into_iter().flat_map(|from| [(from, Sensor), (from, Post)]) {
+        let mut mesh = Fleet::WithIdentityKeys.of(&[from, Sensor, to], &[(1, 2)], 4_000_000);
         let mut captor = Keyring::new(mesh.credentials(3));
-        mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(3), Sensor, false, 0)));
+        mesh.publish(1, Ruling::Announce(mesh.credentials(3).certificate().clone()));
         mesh.publish(1, revocation(3));
         let id = try_secret(&mut mesh, 1, 3).unwrap();
-        assert!(!can_read(&mut captor, &mut mesh, id), "{from}");
+        assert!(!can_read(&mut captor, &mut mesh, id), "{from} to {to}");
         rotate(&mut mesh, 3);
         mesh.connect(2, 3);
         mesh.run_for(300);
-        assert_eq!(mesh.bodies(3), [SECRET], "{from}");
+        assert_eq!(mesh.bodies(3), [SECRET], "{from} to {to}");
     }
 }
 
@@ -387,8 +387,8 @@ fn a_post_refuses_a_number_that_it_has_not_heard_of_in_any_fleet() {
 /// A known failure: journal/bugs/source-encrypts-for-a-revoked-device.md.
 #[test]
 #[should_panic(expected = "its captor can read it")]
-fn a_post_encrypts_nothing_for_keys_that_it_knows_to_be_revoked() {
-    let mut mesh = Fleet::WithIdentityKeys.of(&[Post, Sensor], &[], 4_000_000);
+fn a_source_in_an_older_fleet_encrypts_nothing_for_keys_that_it_knows_to_be_revoked() {
+    let mut mesh = older(&[Post, Sensor], &[]);
     let mut captor = Keyring::new(mesh.credentials(2));
     mesh.publish(1, revocation(2));
     assert!(
