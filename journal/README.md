@@ -216,3 +216,4 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Changes of keys in the fault search](sim-changes-of-keys.md)
 - [Making the simulator fast enough for the fleet](sim-islands.md)
 - [Simulating a connected mesh on several cores](sim-lockstep.md)
+- [Planning a fleet on real terrain](survey.md)

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
     #[arg(conflicts_with_all = ["list", "replace"])]
     position: Option<Position>,
-    /// Enrol the nodes of a CSV file: node, role, and optionally name, issuer, latitude and longitude
+    /// Enrol the nodes of a CSV, GeoJSON or KML file: node, role, and optionally name, issuer, latitude and longitude
     #[arg(long, value_name = "PATH")]
     list: Option<PathBuf>,
     /// Enrol the successor of a node that is lost, under the same number

@@ -42,6 +42,7 @@ mod run;
 mod send;
 mod sim;
 mod status;
+mod survey;
 mod target;
 mod trace;
 mod tuning;
@@ -122,6 +123,8 @@ enum Command {
     Health(health::Args),
     /// Spare a sensor's weak battery, or keep the sensor from sleeping
     Power(power::Args),
+    /// Plan masts, channels and drone routes for a list of sites on real terrain
+    Survey(survey::Args),
     /// Play a workload on simulated nodes in virtual time, or search for faults
     Sim(sim::Args),
     /// Turn a scenario into a workload folder, or just check it
@@ -164,6 +167,7 @@ fn main() -> ExitCode {
         Command::RangeTest(args) => range_test::run(args),
         Command::Health(args) => health::run(args),
         Command::Power(args) => power::run(args),
+        Command::Survey(args) => survey::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Compile(args) => compile::run(args),
         Command::Import(args) => import::run(args),

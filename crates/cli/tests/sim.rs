@@ -50,3 +50,27 @@ fn a_command_whose_reader_has_gone_does_its_work_and_keeps_its_exit_status() {
         assert_eq!(command.status().unwrap().code(), Some(0), "{line}");
     }
 }
+
+#[test]
+fn a_list_of_sites_and_a_tile_lead_to_a_judged_run_a_battery_and_a_fleet() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("N38W123.hgt"), 200_i16.to_be_bytes().repeat(1201 * 1201)).unwrap();
+    let sites = "X,Y,node,role\n-122.5001,38.5,1,post\n-122.5051,38.5,2,sensor\n-122.5001,38.504,3,sensor";
+    fs::write(folder.path().join("sites.csv"), sites).unwrap();
+    for line in [
+        "survey sites.csv --terrain N38W123.hgt --radio lora-sf7-500 --region US915 --out plan",
+        "compile plan/scenario.toml --out workload",
+        "sim workload --engine rounds --out record",
+        "init fleet",
+        "enrol fleet --list plan/nodes.csv",
+    ] {
+        let output = Command::new(env!("CARGO_BIN_EXE_embermesh")).args(line.split(' ')).current_dir(&folder).output();
+        assert!(output.as_ref().unwrap().status.success(), "{line}: {output:?}");
+    }
+    // A board that never sleeps draws 130 mA at 5 V, and a little more to send.
+    let power = fs::read_to_string(folder.path().join("record/power.csv")).unwrap();
+    let figures = Vec::from_iter(power.lines().nth(2).unwrap().split(',').map(|cell| cell.parse::<f64>().unwrap()));
+    let expected = [15.6, 15.6 * 5.0 / 0.8, 15.6 / (3.0 * 0.7)];
+    assert!(figures[1..].iter().zip(expected).all(|(&it, least)| least < it && it < 1.01 * least), "{power}");
+    assert!(fs::read_to_string(folder.path().join("fleet/members.csv")).unwrap().contains("38.504,-122.5001"));
+}

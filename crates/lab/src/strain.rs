@@ -5,8 +5,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use embermesh_bundle::NodeId;
-use embermesh_link::sustained_share;
+use embermesh_bundle::{Class, NodeId};
+use embermesh_link::{Engine, sustained_share};
+use embermesh_pack::Packer;
+use embermesh_phy::load;
 use embermesh_workload::{Radio, Traffic, Workload};
 use rustc_hash::FxHashMap;
 
@@ -17,6 +19,7 @@ const HEAD_BYTES: u64 = 28;
 const BARE_BYTES: usize = 12;
 /// The share of the time from which collisions and their repeats fill the rest of a channel.
 const USABLE: f64 = 0.5;
+const TRIED_BODIES: u64 = 100;
 
 /// The node that has the worst of it, on a radio that is asked for too much.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,10 +34,9 @@ pub struct Strain {
 }
 
 impl Strain {
-    pub fn find(workload: &Workload) -> Vec<Self> {
+    pub fn find(workload: &Workload, engine: Engine) -> Vec<Self> {
         let is_narrow = workload.radios.iter().any(|radio| radio.collisions || radio.duty_cycle < 1.0);
-        // Only a run can tell what real bodies pack to.
-        if !is_narrow || workload.bodies != Default::default() {
+        if !is_narrow {
             return Vec::new();
         }
         let last_s = |row: &Traffic| row.at_s + row.count as f64 * row.every_s;
@@ -42,9 +44,12 @@ impl Strain {
         let span_s =
             workload.traffic.iter().map(last_s).fold(workload.duration_s / 2.0, f64::max).min(workload.duration_s);
         let links = links_at(workload, span_s / 2.0);
-        let sending_s = sending_s(workload, &links);
-        let mut in_earshot_s = sending_s.clone();
-        for (&(radio, node), spent_s) in &sending_s {
+        let spent_s = spent_s(workload, &links, engine);
+        let sending_s = Airtimes::from_iter(spent_s.iter().map(|(&key, &[sending_s, _])| (key, sending_s)));
+        let usable = if engine == Engine::Rounds { load::USABLE_AIR } else { USABLE };
+        let held_s = Airtimes::from_iter(spent_s.iter().map(|(&key, &[sending_s, idle_s])| (key, sending_s + idle_s)));
+        let mut in_earshot_s = held_s.clone();
+        for (&(radio, node), spent_s) in &held_s {
             for (peer, _) in links[&node].iter().filter(|(_, on)| *on == radio) {
                 *in_earshot_s.entry((radio, *peer)).or_default() += spent_s;
             }
@@ -57,7 +62,7 @@ impl Strain {
                 let needed = most_s / span_s;
                 (needed > limit).then(|| Self { radio: radio.name.clone(), node, is_duty_cycle, needed, limit })
             };
-            strains.extend(worst(&in_earshot_s, false, USABLE).filter(|_| radio.collisions));
+            strains.extend(worst(&in_earshot_s, false, usable).filter(|_| radio.collisions));
             strains
                 .extend(worst(&sending_s, true, sustained_share(radio.duty_cycle)).filter(|_| radio.duty_cycle < 1.0));
         }
@@ -83,21 +88,44 @@ fn links_at(workload: &Workload, at_s: f64) -> Links {
     links
 }
 
-fn sending_s(workload: &Workload, links: &Links) -> Airtimes {
-    let (mut spent, posts) = (Airtimes::new(), workload.posts());
+/// By radio and node, the time for which it sends, and the further time for which it holds the channel.
+fn spent_s(workload: &Workload, links: &Links, engine: Engine) -> BTreeMap<(usize, NodeId), [f64; 2]> {
+    let (mut spent, posts) = (BTreeMap::<_, [f64; 2]>::new(), workload.posts());
+    let rows = Vec::from_iter(workload.traffic.iter().zip(packed_bytes(workload)));
     for (to, ends) in posts.chunks(1).map(|post| (post[0], post)).chain([(Traffic::BEST_POST, &posts[..])]) {
         let next_hops = next_hops(links, ends);
-        for row in workload.traffic.iter().filter(|row| row.to == to) {
-            let mut node = row.from;
+        for &(row, bytes) in rows.iter().filter(|(row, _)| row.to == to) {
+            let rarity = if row.kind == Class::Reading { row.every_s / load::RAREST_READINGS_S } else { 0.0 };
+            let (mut node, count) = (row.from, row.count as f64);
             while let Some(&Some((next, radio))) = next_hops.get(&node) {
-                for (sender, airtime_s) in [node, next].into_iter().zip(hop_s(&workload.radios[radio], row.bytes)) {
-                    *spent.entry((radio, sender)).or_default() += row.count as f64 * airtime_s;
-                }
+                let [data_s, answer_s, guard_s] = hop_s(&workload.radios[radio], bytes, engine);
+                let upkeep_s = (rarity - 1.0).max(0.0) * hop_s(&workload.radios[radio], 0, engine).iter().sum::<f64>();
+                let own = spent.entry((radio, node)).or_default();
+                *own = [own[0] + count * data_s, own[1] + count * (guard_s + upkeep_s)];
+                spent.entry((radio, next)).or_default()[0] += count * answer_s;
                 node = next;
             }
         }
     }
     spent
+}
+
+/// For each row of traffic. Bodies of one kind and about one length are taken to pack as the first such row's do.
+fn packed_bytes(workload: &Workload) -> Vec<u64> {
+    let (mut first, mut known) = (0, BTreeMap::new());
+    let of_row = |row: &Traffic| {
+        let numbers = first..first + row.count.min(TRIED_BODIES) as usize;
+        first += row.count as usize;
+        let bodies = Vec::from_iter(numbers.filter_map(|number| workload.bodies.get(number)));
+        let Some(body) = bodies.first() else { return row.bytes };
+        *known.entry((row.kind, body.len().checked_ilog2())).or_insert_with(|| {
+            let mut packer = Packer::for_series();
+            let pack =
+                |(body, number): (&&[u8], u64)| packer.pack(body, number).map_or(body.len(), |it| it.bytes.len());
+            (bodies.iter().zip(0..).map(pack).sum::<usize>() / bodies.len()) as u64
+        })
+    };
+    workload.traffic.iter().map(of_row).collect()
 }
 
 fn next_hops(links: &Links, ends: &[NodeId]) -> FxHashMap<NodeId, Option<(NodeId, usize)>> {
@@ -114,28 +142,29 @@ fn next_hops(links: &Links, ends: &[NodeId]) -> FxHashMap<NodeId, Option<(NodeId
     hops
 }
 
-/// The airtime of a message on one hop, and that of its acknowledgements.
-fn hop_s(radio: &Radio, body_bytes: u64) -> [f64; 2] {
-    let bytes = body_bytes + HEAD_BYTES;
-    let frames = bytes.div_ceil((radio.mtu - BARE_BYTES) as u64);
-    let bare_s = frames as f64 * profile(radio).airtime(BARE_BYTES).as_secs_f64();
-    [bare_s + 8.0 * bytes as f64 / radio.rate_bps as f64, bare_s]
+/// The airtime of a message on one hop, that of its acknowledgements, and the guards after its frames.
+fn hop_s(radio: &Radio, body_bytes: u64, engine: Engine) -> [f64; 3] {
+    let (bytes, at_rate_s) = (body_bytes + HEAD_BYTES, |bytes: u64| 8.0 * bytes as f64 / radio.rate_bps as f64);
+    let frames = bytes.div_ceil((radio.mtu - BARE_BYTES) as u64) as f64;
+    let bare_s = frames * profile(radio).airtime(BARE_BYTES).as_secs_f64();
+    if !(engine == Engine::Rounds && radio.collisions) {
+        return [bare_s + at_rate_s(bytes), bare_s, 0.0];
+    }
+    let data_s = bare_s + at_rate_s(body_bytes + (load::BYTES_AROUND_A_READING - BARE_BYTES) as u64);
+    [data_s, at_rate_s(load::PARENTS_BYTES_A_READING as u64), frames * radio.jitter_ms / 1000.0]
 }
 
 impl fmt::Display for Strain {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (Self { radio, node, .. }, needed, limit) = (self, 100.0 * self.needed, 100.0 * self.limit);
-        write!(f, "unless its bodies pack, this traffic exceeds the {radio} radio: ")?;
+        write!(f, "this traffic exceeds the {radio} radio: ")?;
         if self.is_duty_cycle {
             write!(
                 f,
                 "node {node} would send for about {needed:.1}% of the time, and its duty cycle sustains {limit:.1}%"
             )
         } else {
-            write!(
-                f,
-                "the channel at node {node} would be about {needed:.0}% busy, and collisions leave it {limit:.0}%"
-            )
+            write!(f, "the channel at node {node} would be about {needed:.0}% busy, and the link can use {limit:.0}%")
         }
     }
 }

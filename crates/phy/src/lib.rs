@@ -7,6 +7,7 @@
 extern crate alloc;
 
 mod driver;
+pub mod load;
 mod preset;
 mod region;
 

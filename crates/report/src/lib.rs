@@ -9,6 +9,7 @@ mod frames;
 mod layout;
 mod page;
 mod places;
+mod power;
 mod replay;
 mod stage;
 mod stories;
@@ -38,11 +39,15 @@ pub enum Played<'a> {
 }
 
 impl Run<'_> {
-    /// Writes `report.html` in the folder, and returns its path.
+    /// Writes `report.html` in the folder, and returns its path. A workload that gives a board also gets `power.csv`.
     pub fn write_report(&self, folder: &Path) -> Result<PathBuf, Error> {
         let path = folder.join("report.html");
         let page = page::render(&Run { script: &self.script.as_played(self.record), ..*self });
         std::fs::write(&path, page.into_string()).map_err(|cause| Error::in_file(&path, cause))?;
+        if self.script.workload.power.is_some() {
+            let (path, table) = (folder.join("power.csv"), power::table(&power::supplies(self)));
+            std::fs::write(&path, table).map_err(|cause| Error::in_file(&path, cause))?;
+        }
         Ok(path)
     }
 }

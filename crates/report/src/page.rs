@@ -5,8 +5,8 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::figures::{self, plural};
 use crate::places::Places;
-use crate::units::{bytes, count, percent, seconds, wait};
-use crate::{Played, Run, awake, replay, stories};
+use crate::units::{bytes, count, percent, seconds, short, wait};
+use crate::{Played, Run, awake, power, replay, stories};
 
 const WORST_NODES: usize = 5;
 const STYLE: &str = include_str!("../assets/report.css");
@@ -62,6 +62,7 @@ pub fn render(run: &Run) -> Markup {
                     div.charts { @for chart in figures::airtime(run) { (chart.render()) } }
                 }
                 section { h2 { "Storage" } (storage_table(run)) }
+                (power_section(run))
                 script #replay type="application/octet-stream" { (replay::packed(run, &places)) }
                 script type="module" { (PreEscaped(SCRIPT)) }
             }
@@ -276,6 +277,24 @@ fn storage_table(run: &Run) -> Markup {
             }
         },
     )
+}
+
+fn power_section(run: &Run) -> Markup {
+    let supplies = power::supplies(run);
+    let Some(median) = supplies.get(supplies.len() / 2) else { return html! {} };
+    let hungriest = supplies.iter().take(WORST_NODES).map(|(node, supply)| (stories::name(run, *node), supply));
+    let rows = html! {
+        @for (name, supply) in hungriest.chain([("the median sensor".into(), &median.1)]) {
+            tr { th { (name) } td { (short(supply.wh_a_day)) " Wh" } td { (short(supply.battery_wh)) " Wh" } td { (short(supply.panel_w)) " W" } }
+        }
+    };
+    html! {
+        section #power {
+            h2 { "Power" }
+            p.note { "The sensors that would draw most in a day like this run. power.csv lists every sensor." }
+            (table(&["", "a day", "battery", "panel"], rows))
+        }
+    }
 }
 
 fn table(headings: &[&str], rows: Markup) -> Markup {

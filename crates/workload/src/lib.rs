@@ -13,6 +13,7 @@ pub mod import;
 mod limits;
 mod model;
 pub mod number;
+mod power;
 mod scenario;
 mod scene;
 mod source;
@@ -25,9 +26,10 @@ use std::path::Path;
 pub use bodies::Bodies;
 pub use error::Error;
 pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Target, Traffic, Workload};
+pub use power::{Power, Supply};
 pub use scene::{Area, Fix, Jammer, Point, Scene, Track};
 pub use source::Source;
-pub use table::{Row, Table};
+pub use table::{Row, Table, yes_or_no};
 
 impl Workload {
     /// Reads a workload folder, or compiles a scenario file.

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use embermesh_bundle::{BadName, Class, NodeId, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bodies, Scene, limits};
+use crate::{Bodies, Power, Scene, limits};
 
 /// As loaded, every node and radio that a row names exists, and both ends of a contact have its radio.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -18,6 +18,8 @@ pub struct Workload {
     pub capacity_bound: bool,
     /// Each sensor may sleep for up to this long.
     pub wake_every_s: Option<f64>,
+    /// Only the report looks at this.
+    pub power: Option<Power>,
     /// In order of name. Nodes and contacts refer to them by index.
     pub radios: Vec<Radio>,
     pub nodes: Vec<Node>,

@@ -84,6 +84,7 @@ impl Scenario<'_> {
 fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let spec: Spec = source.parse_toml()?;
     let wake_every_s = source.wake_every_s(spec.wake_every_s.as_ref())?;
+    let power = source.power(spec.power.as_ref())?;
     let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
         let radio = entry.get_ref().named(name).and_then(|radio| allowance.spend(1).map(|()| radio));
@@ -106,7 +107,14 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    let rest =
-        Workload { is_for_any_post: unnamed.is_for_any_post(), bodies, plans, targets, scene, ..Workload::default() };
+    let rest = Workload {
+        is_for_any_post: unnamed.is_for_any_post(),
+        bodies,
+        plans,
+        targets,
+        scene,
+        power,
+        ..Workload::default()
+    };
     Ok(Workload { duration_s, seed, capacity_bound, wake_every_s, radios, nodes, contacts, traffic, faults, ..rest })
 }

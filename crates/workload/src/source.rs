@@ -12,7 +12,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 
 use crate::model::within;
-use crate::{Error, limits};
+use crate::{Error, Power, limits};
 
 /// What comes with text that is pasted from a web page or a word processor.
 const LOOKALIKES: [(char, &str); 3] =
@@ -66,6 +66,12 @@ impl Source {
         let (Some(given), [least, most]) = (given, limits::WAKE_EVERY_S) else { return Ok(None) };
         within("wake_every_s", *given.get_ref(), least, most)
             .map_err(|cause| self.error_at(given.span().start, cause))?;
+        Ok(Some(*given.get_ref()))
+    }
+
+    pub fn power(&self, given: Option<&Spanned<Power>>) -> Result<Option<Power>, Error> {
+        let Some(given) = given else { return Ok(None) };
+        given.get_ref().check().map_err(|cause| self.error_at(given.span().start, cause))?;
         Ok(Some(*given.get_ref()))
     }
 

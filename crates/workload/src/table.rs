@@ -167,6 +167,14 @@ impl Table {
     }
 }
 
+pub fn yes_or_no(text: &str) -> Result<bool, String> {
+    match text.to_lowercase().as_str() {
+        "yes" | "true" | "1" => Ok(true),
+        "no" | "false" | "0" => Ok(false),
+        other => Err(format!("{other:?} is not yes or no")),
+    }
+}
+
 impl Row<'_> {
     /// The cell without surrounding space, or `None` if it is empty or there is no such column.
     pub fn optional(&self, column: &str) -> Option<&str> {
@@ -253,11 +261,7 @@ impl Row<'_> {
 
     /// `yes`, `true` or `1`; `no`, `false`, `0` or nothing.
     pub fn flag(&self, column: &str) -> Result<bool, Error> {
-        match self.optional(column).unwrap_or("no").to_lowercase().as_str() {
-            "yes" | "true" | "1" => Ok(true),
-            "no" | "false" | "0" => Ok(false),
-            other => Err(self.error(format!("`{column}`: {other:?} is not yes or no"))),
-        }
+        yes_or_no(self.optional(column).unwrap_or("no")).map_err(|cause| self.error(format!("`{column}`: {cause}")))
     }
 
     pub fn error(&self, cause: impl Display) -> Error {

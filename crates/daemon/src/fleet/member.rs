@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use embermesh_bundle::{NodeId, Role};
-use embermesh_workload::{Error, Row, Table};
+use embermesh_workload::{Error, Row, Table, yes_or_no};
 
 use super::Position;
+use super::layer::{self, Feature};
+
+const EXPORTED_COLUMNS: [&str; 5] = ["x", "y", "point_x", "point_y", "wkt"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -37,7 +40,53 @@ impl Member {
 
 /// Reads an operator's list. A column `generation` there is of hardware, if anything, and not of keys.
 pub fn read_list(path: &Path) -> Result<Vec<Member>, Error> {
-    read(open(path)?, |_, _| Ok(None))
+    let Some(features) = layer::read(path) else { return read(open(path)?, |_, _| Ok(None)) };
+    let mut seen = BTreeSet::new();
+    let member = |(feature, number): (&Feature, usize)| {
+        let once = |member: Member| match seen.insert(member.node) {
+            true => Ok(member),
+            false => Err(format!("node {} is listed twice", member.node)),
+        };
+        member_at(feature).and_then(once).map_err(|cause| Error::in_file(path, format!("feature {number}: {cause}")))
+    };
+    features?.iter().zip(1..).map(member).collect()
+}
+
+fn member_at(feature: &Feature) -> Result<Member, String> {
+    let needed = |name| feature.attribute(name).ok_or_else(|| format!("it has no attribute `{name}`"));
+    let (node, role) = (needed("node")?, needed("role")?.parse().map_err(|cause| format!("`role`: {cause}"))?);
+    // A GIS may keep whole numbers in a field for fractions.
+    let whole = node.split_once('.').filter(|(_, zeros)| matches!(*zeros, "0" | "00")).map_or(node, |(whole, _)| whole);
+    let number = whole.parse().ok().filter(|&number| number > 0);
+    let node = NodeId(number.ok_or_else(|| format!("`node`: {node:?} is not a node number from 1 to {}", u32::MAX))?);
+    let mut member = Member { position: feature.position, ..Member::new(node, role) };
+    member.name = feature.attribute("name").map(Into::into);
+    if let Some(text) = feature.attribute("issuer") {
+        member.issuer = yes_or_no(text).map_err(|cause| format!("`issuer`: {cause}"))?;
+    }
+    Ok(member)
+}
+
+fn position_in(row: &Row) -> Result<Option<Position>, String> {
+    let others = row.cells().filter(|(name, _)| !EXPORTED_COLUMNS.contains(&name.trim().to_lowercase().as_str()));
+    match exported_point(row) {
+        Some(point) => Ok(Position::among(others)?.or(Some(point))),
+        None => Position::among(row.cells()),
+    }
+}
+
+/// A GIS names its columns `X` and `Y`, or writes `POINT (X Y)`. Those may be metres, which seldom have so many decimals.
+fn exported_point(row: &Row) -> Option<Position> {
+    let columns =
+        [["x", "y"], ["point_x", "point_y"]].into_iter().find_map(|[x, y]| row.optional(x).zip(row.optional(y)));
+    let (x, y) = columns.or_else(|| {
+        let (kind, numbers) = row.optional("wkt")?.strip_suffix(')')?.split_once('(')?;
+        let mut numbers = numbers.split_whitespace();
+        numbers.next().zip(numbers.next()).filter(|_| kind.starts_with("POINT"))
+    })?;
+    let is_fine = [x, y].iter().any(|text| text.split_once('.').is_some_and(|(_, decimals)| decimals.len() > 3));
+    let (longitude @ -180.0..=180.0, latitude @ -90.0..=90.0) = (x.parse().ok()?, y.parse().ok()?) else { return None };
+    is_fine.then_some(Position { latitude, longitude })
 }
 
 /// Reads the fleet's own record.
@@ -63,7 +112,7 @@ fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, 
             return Err(row.error(format!("node {node} is listed twice")));
         }
         let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
-        let position = Position::among(row.cells()).map_err(|cause| row.error(cause))?;
+        let position = position_in(row).map_err(|cause| row.error(cause))?;
         let mut member = Member { position, generation, revoked, ..Member::new(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
@@ -99,6 +148,69 @@ pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::R
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn list(name: &str, text: &str) -> Result<Vec<Member>, String> {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(name), text).unwrap();
+        read_list(&folder.path().join(name)).map_err(|error| error.cause)
+    }
+
+    fn geojson(more: &str, properties: &str, coordinates: &str) -> String {
+        format!(
+            r#"{{"type": "FeatureCollection", {more} "features": [{{"type": "Feature", "properties": {{{properties}}},
+            "geometry": {{"type": "Point", "coordinates": {coordinates}}}}}]}}"#
+        )
+    }
+
+    fn kml(data: &str) -> String {
+        format!(
+            r#"<?xml version="1.0" encoding="UTF-8"?><kml xmlns="http://www.opengis.net/kml/2.2"><Document><Folder>
+            <Placemark><name>Hut &amp; well</name><ExtendedData>{data}</ExtendedData>
+            <Point><coordinates>-122.7501,38.5,0</coordinates></Point></Placemark></Folder></Document></kml>"#
+        )
+    }
+
+    #[test]
+    fn a_layer_as_a_gis_exports_it_gives_what_a_plain_list_does() {
+        let plain = list("a.csv", "node,role,name,latitude,longitude\n7,sensor,Hut & well,38.5,-122.7501").unwrap();
+        let named = r#""crs": {"type": "name", "properties": {"name": "urn:ogc:def:crs:OGC:1.3:CRS84"}},"#;
+        for (name, text) in [
+            ("a.csv", "X,Y,node,role,name\n-122.7501,38.5,7,sensor,Hut & well".into()),
+            ("a.csv", "Node,Role,Name,POINT_X,POINT_Y\n7,sensor,Hut & well,-122.7501,38.5".into()),
+            ("a.csv", "WKT,node,role,name\nPOINT (-122.7501 38.5),7,sensor,Hut & well".into()),
+            (
+                "a.GeoJSON",
+                geojson(named, r#""NODE": 7.0, "Role": "Sensor", "name": "Hut & well""#, "[-122.7501, 38.5, 90]"),
+            ),
+            (
+                "a.kml",
+                kml(r#"<Data name="node"><value>7</value></Data><Data name="role"><value>sensor</value></Data>"#),
+            ),
+            (
+                "a.kml",
+                kml(
+                    r#"<SchemaData><SimpleData name="node">7</SimpleData><SimpleData name="role">sensor</SimpleData></SchemaData>"#,
+                ),
+            ),
+        ] {
+            assert_eq!(list(name, &text).as_ref(), Ok(&plain), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_layer_in_metres_or_without_numbers_is_refused_with_the_cause() {
+        let (site, in_utm) = (r#""node": 7, "role": "sensor""#, r#""crs": {"properties": {"name": "EPSG:32610"}},"#);
+        for (name, text, cause) in [
+            ("a.csv", "X,Y,node,role\n526000.1234,4261000,7,sensor".into(), "`X` may be a position"),
+            ("a.csv", "X,Y,node,role\n12.5,40,7,sensor".into(), "`X` may be a position"),
+            ("a.geojson", geojson("", site, "[526000, 4261000]"), "EPSG:4326"),
+            ("a.geojson", geojson(in_utm, site, "[1, 2]"), "is in EPSG:32610"),
+            ("a.geojson", geojson("", r#""node": 7.5, "role": "sensor""#, "[1, 2]"), "not a node number"),
+            ("a.kml", kml(""), "feature 1: it has no attribute `node`"),
+        ] {
+            assert!(list(name, &text).unwrap_err().contains(cause), "{text}");
+        }
+    }
 
     #[test]
     fn any_name_that_is_written_can_be_read_back_and_an_unclosed_quote_still_shows() {

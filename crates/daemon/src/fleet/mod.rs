@@ -10,6 +10,7 @@
 //! ```
 
 mod joint;
+mod layer;
 mod member;
 mod position;
 

@@ -11,8 +11,8 @@ use crate::model::{radio_index, within};
 use crate::source::Source;
 use crate::unnamed::Unnamed;
 use crate::{
-    Bodies, Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Target, Traffic, Workload,
-    limits,
+    Bodies, Contact, Error, Fault, FaultKind, Node, PlannedVisit, Power, Radio, Row, Scene, Table, Target, Traffic,
+    Workload, limits,
 };
 
 #[derive(Deserialize)]
@@ -24,6 +24,7 @@ struct Settings {
     #[serde(default)]
     capacity_bound: bool,
     wake_every_s: Option<Spanned<f64>>,
+    power: Option<Spanned<Power>>,
     radios: BTreeMap<String, Spanned<RadioSettings>>,
 }
 
@@ -82,7 +83,8 @@ impl Workload {
 }
 
 fn read_settings(source: &Source) -> Result<Workload, Error> {
-    let Settings { duration_s, seed, capacity_bound, wake_every_s, radios } = source.parse_toml()?;
+    let Settings { duration_s, seed, capacity_bound, wake_every_s, power, radios } = source.parse_toml()?;
+    let power = source.power(power.as_ref())?;
     let wake_every_s = source.wake_every_s(wake_every_s.as_ref())?;
     within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
         .map_err(|cause| source.error_at(duration_s.span().start, cause))?;
@@ -124,6 +126,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
         duration_s: duration_s.into_inner(),
         seed,
         capacity_bound,
+        power,
         wake_every_s,
         radios,
         ..Workload::default()

@@ -5,7 +5,7 @@ use std::path::Path;
 use embermesh_bundle::NodeId;
 
 use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC, TRAFFIC_WITH_GROUPS};
-use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Target, Traffic, Workload};
+use crate::{Contact, Error, Fault, Node, PlannedVisit, Power, Radio, Target, Traffic, Workload};
 
 type Out = BufWriter<File>;
 
@@ -68,6 +68,10 @@ impl Workload {
         writeln!(out, "duration_s = {}\nseed = {}", self.duration_s, self.seed)?;
         writeln!(out, "capacity_bound = {}", self.capacity_bound)?;
         self.wake_every_s.iter().try_for_each(|period_s| writeln!(out, "wake_every_s = {period_s}"))?;
+        if let Some(Power { volts, sleep_ma, awake_ma, sending_ma, sun_hours, dark_days }) = self.power {
+            writeln!(out, "\n[power]\nvolts = {volts}\nsleep_ma = {sleep_ma}\nawake_ma = {awake_ma}")?;
+            writeln!(out, "sending_ma = {sending_ma}\nsun_hours = {sun_hours}\ndark_days = {dark_days}")?;
+        }
         self.radios.iter().try_for_each(
             |Radio {
                  name,

@@ -9,7 +9,7 @@ use toml::Spanned;
 
 use super::radio::RadioSpec;
 use super::values::{Area, Coordinates, Length, Line, Loss, Named, Place, Positive, Selector, Spread, Time};
-use crate::FaultKind;
+use crate::{FaultKind, Power};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +20,7 @@ pub struct Spec {
     #[serde(default)]
     pub capacity_bound: bool,
     pub wake_every_s: Option<Spanned<f64>>,
+    pub power: Option<Spanned<Power>>,
     pub origin: Option<Coordinates>,
     pub radios: BTreeMap<String, Spanned<RadioSpec>>,
     #[serde(default)]
