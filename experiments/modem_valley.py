@@ -62,12 +62,13 @@ def main() -> None:
     parser.add_argument("engine", choices=["contention", "rounds"])
     parser.add_argument("--every-s", type=int, default=30, help="the time between a sensor's readings")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--more", default="", help="another key for the radios, such as jitter_ms=40")
     args = parser.parse_args()
     os.environ["EMBERMESH_VOLATILE"] = "1"
     with tempfile.TemporaryDirectory() as folder:
         rig, ether = Rig(Path(folder)), Ether()
         try:
-            valley = Valley(rig, ether, [args.kind], args.preset, args.engine, args.seed)
+            valley = Valley(rig, ether, [args.kind], args.preset, args.engine, args.seed, args.more)
             report(valley, play(valley, args.every_s))
         finally:
             rig.close()

@@ -12,7 +12,7 @@ from playwright.sync_api import expect
 from rig import eventually, free_port
 from standins import Ether, RNode
 from standins.ether import JAM_DBM, Channel
-from valley import KINDS, configure, plug_in
+from valley import KINDS, POST, Valley, configure, plug_in
 
 from embermesh import Outgoing
 
@@ -76,6 +76,14 @@ def test_a_radio_from_the_box_is_set_up_and_is_so_again_after_a_reset(rig, ether
         passes(sensor, post, b"after the reset of %d" % station.number)
     frames = [frame for station in ether.stations for frame in station.sent]
     assert {(round(frame.channel.hz, -3), frame.power_dbm) for frame in frames} == {(920_500_000, 20)}
+    for station in ether.stations:
+        frame = station.sent[0]
+        channel, size = frame.channel, len(frame.data)
+        more_s = (
+            channel.lora_s(0, 241) - channel.lora_s(0, size) if channel.factor else 8 * (241 - size) / channel.width
+        )
+        said = rig.run("check", "--settings", rig.home(station.number) / "node.toml")
+        assert b" %d ms for a full frame" % (1e3 * (frame.airtime_s + more_s)) in said
     for node in post, sensor:
         signal = eventually(lambda node=node: next((it["link"]["signal"] for it in node.status()["neighbours"]), None))
         assert (signal["rssi_dbm"], signal["snr_db"]) == (-80, None if "fsk" in preset else 12)
@@ -198,3 +206,21 @@ def test_signals_show_in_the_status_the_metrics_the_console_and_a_range_test(rig
     walking.clear()
     ether.hears = lambda *_: False
     eventually(lambda: has_row(rssi_dbm="", latitude="", noise_dbm="-112.0"))
+
+
+@pytest.mark.parametrize(
+    ("kinds", "preset"), [(KINDS[:2], "lora-sf6-500"), (["meshcore"], "lora-sf6-500"), (["sx1262"], "fsk-50")]
+)
+def test_a_valley_keeps_its_promises_through_a_jam_a_reset_and_a_kill(rig, ether, kinds, preset):
+    valley = Valley(rig, ether, kinds, preset, "contention")
+    valley.send_a_round()
+    valley.run_until(lambda: len(valley.arrivals) > len(valley.sent) / 2)
+    ether.is_jammed = True
+    valley.send_a_round()
+    valley.run_until(lambda: "it is jammed" in fault(valley.nodes[POST]))
+    ether.is_jammed = False
+    valley.run_until(lambda: len(valley.arrivals) > len(valley.sent) / 2)
+    valley.reset_a_modem_and_kill_a_relay()
+    valley.send_a_round()
+    valley.run_until(valley.is_settled)
+    valley.check()

@@ -96,9 +96,11 @@ class MeshCore(Firmware):
             else:
                 await asyncio.sleep(self.timing[SLOT_TIME] / 100)
                 began = now()
-        began = now()
-        while now() - began < self.timing[TX_DELAY] / 100:
+        # In steps, so that a busy machine which delays the host's answers lengthens this wait too.
+        waited_ms = 0
+        while waited_ms < 10 * self.timing[TX_DELAY]:
             await asyncio.sleep(0.002)
+            waited_ms += 2
         if not self.fails_to_send:
             await self.transmit(self.tuned, self.power_dbm, data, self.airtime_s(len(data)), handed_at)
         self.channel = self.tuned

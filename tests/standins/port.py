@@ -47,23 +47,24 @@ class Firmware(Station):
     def write(self, command: int, data: bytes = b"") -> None:
         escaped = data.replace(ESCAPE, b"\xdb\xdd").replace(END, b"\xdb\xdc")
         frame = END + bytes([command]) + escaped + END
-        self.ether.loop.call_later(self._delay_s("out", len(frame)), self._emit, self.boots, frame)
+        self.ether.loop.call_at(self._arrival("out", len(frame)), self._emit, self.boots, frame)
 
     def _emit(self, boot: int, frame: bytes) -> None:
         with contextlib.suppress(OSError):
             if self._line is not None and boot == self.boots and not self.is_hung:
                 os.write(self._line, frame)
 
-    def _delay_s(self, way: str, size: int) -> float:
+    def _arrival(self, way: str, size: int) -> float:
         self._free_at[way] = max(self._free_at[way], now()) + size * BYTE_S
-        return self._free_at[way] - now()
+        return self._free_at[way]
 
     def has_host_on_wifi(self) -> bool:
         return self._connection is not None
 
     def hang_up(self) -> None:
-        if self._connection:
-            self._connection.shutdown(socket.SHUT_RDWR)
+        with contextlib.suppress(OSError):
+            if self._connection:
+                self._connection.shutdown(socket.SHUT_RDWR)
 
     async def _live(self) -> None:
         self.stop_listening()
@@ -112,7 +113,7 @@ class Firmware(Station):
             *frames, rest = (rest + more).split(END)
             for frame in filter(None, [] if self.is_hung else frames):
                 contents = frame.replace(b"\xdb\xdc", END).replace(b"\xdb\xdd", ESCAPE)
-                self.ether.loop.call_later(self._delay_s("in", len(frame) + 2), self.frames.put_nowait, contents)
+                self.ether.loop.call_at(self._arrival("in", len(frame) + 2), self.frames.put_nowait, contents)
 
         self._line = line
         self.ether.loop.add_reader(line, read)

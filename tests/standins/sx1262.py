@@ -55,6 +55,8 @@ class Sx1262(Station):
 
     def reset(self) -> None:
         self.boots += 1
+        # Until the host notices, it cannot be blamed for commands that no longer fit.
+        self.was_reset_by_host = False
         self.stand_by(STANDBY_RC)
         self.given: dict[int, bytes] = {}
         self.registers = {0x0740: 0x14, 0x0741: 0x24, 0x0736: 0x0D, 0x0889: 0x04, 0x08AC: 0x94, 0x08D8: 0xC8}
@@ -122,6 +124,7 @@ class Sx1262(Station):
     def drive(self, pin: int, is_high: bool) -> None:
         if pin == RESET and not (is_high and self.outputs.get(RESET)):
             self.reset()
+            self.was_reset_by_host = True
         self.outputs[pin] = is_high
 
     def routed(self) -> int:
@@ -143,7 +146,7 @@ class Sx1262(Station):
         command, data, status = message[0], message[1:], bytes([self.mode << 4 | 2])
         # A reset can come between a look at BUSY and the command.
         if self.is_busy():
-            self.expect(not self.given, "a command came while it was busy")
+            self.expect(not self.was_reset_by_host, "a command came while it was busy")
             return bytes(len(message))
         address, level = int.from_bytes(data[:2]), bytes([int(-2 * self.rssi_dbm)])
         snr = struct.pack("b", round(4 * min(self.rssi_dbm - QUIET_DBM, 12)))
@@ -170,7 +173,7 @@ class Sx1262(Station):
 
     def is_allowed(self, command: int, data: bytes) -> bool:
         modes = [STANDBY_RC] + [STANDBY_XOSC] * (command not in ONLY_IN_STANDBY_RC)
-        return self.expect(
+        return self.was_reset_by_host and self.expect(
             len(data) == SIZES.get(command, [-1])[-self.is_lora]
             and (self.mode in modes or command not in ONLY_IN_STANDBY | ONLY_IN_STANDBY_RC),
             f"{command:#x} came with {len(data)} bytes in mode {self.mode}",

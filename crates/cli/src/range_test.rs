@@ -69,6 +69,9 @@ pub fn run(Args { to, csv, every, count, gpsd, target }: Args) -> Result<ExitCod
     target.run(async |client| {
         let status = client.status().await?;
         ensure!(status.node != to, "this is node {to}; give --to the node at the other end");
+        if status.radios.iter().all(|radio| radio.noise_dbm.is_none()) {
+            eprintln!("warning: no radio measures signals yet; that needs a modem with a `driver`, which works");
+        }
         let (tell, fixes) = watch::channel(None);
         if let Some(address) = gpsd {
             let connected = async { anyhow::Ok(timeout(FIX_LASTS, TcpStream::connect(&address)).await??) };

@@ -66,7 +66,8 @@ impl Meshcore {
     async fn set_up(&self, line: &mut Line, radio: &[u8]) -> Result<()> {
         let power = [self.tuning.power_dbm as u8];
         line.write(HARDWARE, &[&[SET_RADIO], radio].concat()).await?;
-        line.write(HARDWARE, &[SET_POWER, power[0]]).await?;
+        // This also passes over the answers to earlier questions.
+        line.ask(HARDWARE, &[SET_POWER, power[0]], &[HARDWARE, DONE]).await?.context(SILENT)?;
         for (question, wanted) in [(GET_RADIO, radio), (GET_POWER, &power)] {
             let answer = line.ask(HARDWARE, &[question], &[HARDWARE, question | ANSWER]).await?.context(SILENT)?;
             ensure!(answer == wanted, "it does not take its settings");

@@ -110,6 +110,11 @@ impl Waveform {
         Duration::from_millis(if self.preset.rate_bps() > 30_000 { 6 } else { 24 })
     }
 
+    fn rnode_slot(self) -> Duration {
+        let slot = (12 * self.symbol()).min(Duration::from_millis(100));
+        if slot < Duration::from_millis(24) { self.rnode_least() } else { slot }
+    }
+
     /// The exact time on air of a datagram, with all that the driver and the modem add.
     pub fn airtime(self, datagram_bytes: usize) -> Duration {
         let (bytes, preamble) = ((Self::HEADER.len() + datagram_bytes) as u32, u32::from(self.preamble_symbols()));
@@ -132,15 +137,22 @@ impl Waveform {
         Duration::from_micros(excess.max().unwrap_or_default().as_nanos().div_ceil(1000) as u64)
     }
 
+    /// The least time that a short datagram spends in two such modems, off the air.
+    pub fn delay(self) -> Duration {
+        const SERIAL_LINES: Duration = Duration::from_millis(6);
+        match self.driver {
+            Driver::Rnode => 2 * self.rnode_slot() + SERIAL_LINES,
+            Driver::Meshcore => SERIAL_LINES,
+            Driver::Sx1262 => Duration::from_millis(1),
+        }
+    }
+
     /// By how much the time from handing over a datagram to its sending can vary on a clear channel.
     pub fn jitter(self) -> Duration {
         // The longest frame takes 23 ms on a line of 115,200 baud.
         const SERIAL_LINE: Duration = Duration::from_millis(25);
         match self.driver {
-            Driver::Rnode => {
-                let slot = (12 * self.symbol()).min(Duration::from_millis(100));
-                15 * if slot < Duration::from_millis(24) { self.rnode_least() } else { slot } + SERIAL_LINE
-            }
+            Driver::Rnode => 15 * self.rnode_slot() + SERIAL_LINE,
             Driver::Meshcore => SERIAL_LINE,
             Driver::Sx1262 => Duration::from_millis(5),
         }

@@ -214,7 +214,7 @@ fn a_preset_gives_a_modem_its_figures_and_an_unlawful_one_is_refused() {
     let workload = with("preset = 'lora-sf7-125'\nregion = 'EU868'\nfrequency = 869.525").unwrap();
     let radio = &workload.radios[1];
     assert_eq!((radio.rate_bps, radio.mtu, radio.duty_cycle, radio.jitter_ms), (5468, 240, 0.1, 385.0));
-    assert!(radio.collisions && (20e3..25e3).contains(&radio.overhead_us), "{radio:?}");
+    assert!(radio.collisions && radio.delay_ms == 54.0 && (20e3..25e3).contains(&radio.overhead_us), "{radio:?}");
     for (keys, words) in [
         ("preset = 'lora-sf7-125'\nregion = 'US915'\nfrequency = 915", "lora-sf9-500"),
         ("preset = 'lora-sf7-125'\nregion = 'EU868'\nfrequency = 868.1\nduty_cycle = 0.1", "at most 0.01"),
