@@ -40,7 +40,8 @@ impl Parent {
     /// Call it once [`Self::call_at`] has come. There may turn out to be nothing to say.
     pub fn call(&mut self, heading: Heading, duty: &Duty, station: &mut Station, source: &mut dyn Outbound) -> Step {
         let (now, timing, crowd) = (station.now, station.timing, self.crowd());
-        let books = crowd >= CROWD || heading.lent.is_some();
+        let is_crowd = Pace::is_crowd(crowd, station) || crowd >= CROWD && duty.left(now).is_some();
+        let books = is_crowd || heading.lent.is_some();
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
         let lanes = &Lane::ALL[..if affordable[Lane::Normal as usize] >= LEAST_CALL_BYTES { 2 } else { 1 }];
@@ -69,7 +70,7 @@ impl Parent {
             limits.fold(timing.frame_bytes, usize::min).min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
-        let pause = Pace::pause(crowd, duty, now, &timing);
+        let pause = Pace::pause(crowd * u32::from(is_crowd), duty, now, &timing);
         let mut room = Room {
             call_bytes: call_bytes.unwrap_or(0),
             round: self.pace.longest_round(is_urgent, pause, guard, &timing),

@@ -12,7 +12,7 @@ use embermesh_hop::wire::{CERTIFICATE_BYTES, FRAME_OVERHEAD, KNOCK_BYTES, PLAIN_
 
 use super::Parent;
 use super::member::Member;
-use super::pace::CROWD;
+use super::pace::Pace;
 use crate::Lane;
 use crate::duty::Duty;
 
@@ -54,8 +54,11 @@ impl Parent {
         }
         let is_for_work = work_at <= now;
         // An answer at once has had room left for it.
-        let is_free =
-            if self.crowd() < CROWD { !station.floor.is_held(now) } else { station.floor.settled_at() <= now };
+        let is_free = if !Pace::is_crowd(self.crowd(), station) {
+            !station.floor.is_held(now)
+        } else {
+            station.floor.settled_at() <= now
+        };
         if is_for_work && self.pace.is_answering(now) && is_free {
             return now;
         }

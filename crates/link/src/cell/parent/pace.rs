@@ -6,13 +6,16 @@
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
+use embermesh_hop::station::Station;
 use embermesh_hop::timing::{SYNC, Timing, steps_in};
 use embermesh_hop::wire::{Level, PLAIN_CALL_BYTES, Terms};
 
 use crate::duty::Duty;
 
-/// A parent of so many takes bookings.
+/// A parent of so many takes bookings, if a frame from each would take this long or its channel is this many thousandths busy.
 pub const CROWD: u32 = 8;
+const CROWDS_FRAMES: Duration = Duration::from_secs(3);
+const CROWDS_LOAD: u32 = 500;
 /// The fixed part of its calls then takes one part in this many of the time, at most.
 const CALLS_PART: u32 = 20;
 /// Every child hears every call, so a large crowd is called less often even on a quick radio.
@@ -63,6 +66,12 @@ impl Pace {
 
     pub fn note_wait(&mut self, wait: Duration, now: Instant) {
         self.longest_wait = (self.longest_wait(now).max(wait), now);
+    }
+
+    /// On a quick and quiet channel, even a few dozen seldom collide, and bookings would only make their readings wait.
+    pub fn is_crowd(crowd: u32, station: &Station) -> bool {
+        let is_slow = station.timing.frame() * crowd >= CROWDS_FRAMES;
+        crowd >= CROWD && (is_slow || station.floor.load(station.now) >= CROWDS_LOAD)
     }
 
     /// How long claims gather, from the start of one call to the next.
