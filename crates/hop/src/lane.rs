@@ -96,6 +96,11 @@ impl SendLane {
         self.base == self.unsent
     }
 
+    /// Whether bytes beyond the oldest that is missing are acknowledged.
+    pub fn has_holes(&self) -> bool {
+        !self.acked.is_empty()
+    }
+
     /// The bytes that have been pulled, and are yet to be sent or to be sent again.
     pub fn waiting(&self) -> u64 {
         self.lost.count() + self.end() - self.unsent
@@ -189,7 +194,8 @@ impl SendLane {
         range.start.max(self.base)..range.end.max(self.base)
     }
 
-    fn end(&self) -> u64 {
+    /// The offset at which the next record will begin.
+    pub fn end(&self) -> u64 {
         self.base + self.buffer.len() as u64
     }
 }

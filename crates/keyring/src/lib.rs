@@ -36,7 +36,7 @@ const ALERT_DOMAIN: u8 = 15;
 const BODY_DOMAIN: u8 = 16;
 const PATTERN_DOMAIN: u8 = 17;
 
-/// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
+/// A notice that its flow's destination has signed, or has given in person. Only the [`Keyring`] makes one.
 #[derive(Clone, Debug)]
 pub struct Verified(SharedNotice);
 
@@ -283,6 +283,17 @@ impl Keyring {
         let Notice { flow, tally, pending, certificate, extra, signature } = &*notice.0;
         let digest = notice_digest(flow, tally, pending.as_deref(), extra);
         self.signer(flow.destination, certificate.as_deref(), &digest, signature).map(|_| Verified(notice.clone()))
+    }
+
+    /// Takes a notice that has come unsigned in a meeting with `teller`. A source takes the word of the post at which its flow
+    /// ends, and any other holder the word of the source, which could as well cancel its messages.
+    pub fn take_in_person(&self, notice: &SharedNotice, teller: NodeId) -> Option<Verified> {
+        let flow = notice.0.flow;
+        let may_tell = match flow.source == self.me().node {
+            true => self.is_post(teller) && self.ends_at(flow, teller) && self.has_valid_keys(teller),
+            false => teller == flow.source,
+        };
+        (may_tell && !self.is_for_me(flow)).then(|| Verified(notice.clone()))
     }
 
     pub fn sign_bulletin(&self, marks: Watermarks) -> Bulletin {

@@ -68,6 +68,8 @@ pub struct Ration {
     share: f32,
     /// The savings are so nearly full that nothing can be waiting for them.
     pub is_unspent: bool,
+    /// They are at least half full.
+    pub has_plenty: bool,
 }
 
 impl Ration {
@@ -160,6 +162,7 @@ impl Duty {
         Some(Ration {
             saved_s,
             share: self.rate(hourly) as f32,
+            has_plenty: left >= hourly * self.parts.saved / 2.0,
             is_unspent: left >= hourly * (self.parts.saved - (SAVED - PLENTY)),
         })
     }

@@ -167,6 +167,11 @@ impl Common {
         self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot));
     }
 
+    /// Whether the meeting with a neighbour is held in rounds.
+    pub fn is_in_rounds(&self, peer: NodeId) -> bool {
+        self.neighbours.get(&peer).is_some_and(|one| one.is_in_rounds)
+    }
+
     pub fn now(&self) -> Instant {
         self.clock.now()
     }

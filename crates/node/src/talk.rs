@@ -32,6 +32,8 @@ const EASE_SPANS_S: [f32; 2] = [20.0, 120.0];
 /// Lookups in a slow crowd keep at least this part of their share.
 const LEAST_EASE: f32 = 0.05;
 const MOST_CROWDING: f32 = 8.0;
+/// The usual waits allow for a turn in rounds that comes so late.
+const USUAL_TURN: Duration = Duration::from_secs(4);
 /// Among no more than this many, an IP radio that seems short of air is more likely on a path with uneven delay.
 const FEW: usize = 8;
 /// An IP radio whose frames take longer than this is *slow*. A crowd's lookups and repeats are enough to keep it full.
@@ -145,7 +147,8 @@ impl Talk {
     pub fn crowding(&self, radio: usize) -> u32 {
         let shared =
             self.allowances.get(radio).filter(|it| it.air.is_modem || it.met > FEW || self.is_in_a_slow_crowd(it.air));
-        shared.map_or(1, |it| it.ease.powi(-2).clamp(1.0, MOST_CROWDING) as u32)
+        let for_turns = |air: Air| air.turn_within.div_duration_f32(USUAL_TURN);
+        shared.map_or(1, |it| it.ease.powi(-2).max(for_turns(it.air)).clamp(1.0, MOST_CROWDING) as u32)
     }
 
     fn is_in_a_slow_crowd(&self, air: Air) -> bool {

@@ -21,6 +21,14 @@ impl Outbound for Tap<'_> {
         self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
     }
 
+    fn is_talk(&self, record: &[u8]) -> bool {
+        self.source.is_talk(record)
+    }
+
+    fn is_awaited_by(&mut self, peer: NodeId) -> bool {
+        self.source.is_awaited_by(peer)
+    }
+
     fn pull_cast(&mut self, radio: usize, room: usize, out: &mut Vec<u8>) {
         self.source.pull_cast(radio, room, out);
         let kind = RecordKind { name: "Symbols", detail: Some("Cast"), class: None };

@@ -115,6 +115,11 @@ impl PublicKey {
 pub struct Signature(pub(crate) [u8; 64]);
 wire_struct!(Signature { 0 });
 
+impl Signature {
+    /// Stands where one is left out. It is valid under no key.
+    pub const NONE: Self = Self([0; 64]);
+}
+
 impl fmt::Debug for Signature {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write_start_in_hex(f, &self.0)

@@ -37,6 +37,10 @@ pub struct Notice {
 }
 
 impl Notice {
+    pub fn is_signed(&self) -> bool {
+        self.signature != Signature::NONE
+    }
+
     pub fn most_ranges(&self) -> usize {
         let pending = self.pending.iter().flat_map(|pending| [&pending.stored, &pending.no_room]);
         pending.map(|set| set.iter().len()).fold(self.tally.most_ranges(), usize::max)
@@ -70,13 +74,13 @@ impl Wire for Notice {
         self.flow.encode(out);
         self.tally.encode(out);
         let present = [self.certificate.is_some(), !self.extra.is_empty(), self.pending.is_some()].map(u8::from);
-        out.push(present[0] | present[1] << 1 | present[2] << 2);
+        out.push(present[0] | present[1] << 1 | present[2] << 2 | u8::from(!self.is_signed()) << 3);
         self.certificate.iter().for_each(|certificate| certificate.encode(out));
         if !self.extra.is_empty() {
             self.extra.encode(out);
         }
         self.pending.iter().for_each(|pending| pending.encode(out));
-        self.signature.encode(out);
+        self.is_signed().then(|| self.signature.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -84,11 +88,12 @@ impl Wire for Notice {
         let certificate = (flags & 1 != 0).then(|| input.get()).transpose()?;
         let extra: Vec<u8> = (flags & 2 != 0).then(|| input.get()).transpose()?.unwrap_or_default();
         let pending = (flags & 4 != 0).then(|| input.get()).transpose()?;
-        if flags > 7 || extra.len() > MOST_EXTRA_BYTES {
+        if flags > 15 || extra.len() > MOST_EXTRA_BYTES {
             return Err(Malformed("a notice has fields that no release writes"));
         }
         (_, tally.forgotten) = Reader::new(&extra).get::<(Seq, Ranges)>().unwrap_or_default();
-        Ok(Self { flow, tally, pending, certificate, extra, signature: input.get()? })
+        let signature = if flags & 8 == 0 { input.get()? } else { Signature::NONE };
+        Ok(Self { flow, tally, pending, certificate, extra, signature })
     }
 }
 
@@ -101,6 +106,12 @@ impl SharedNotice {
         if me.role != Role::Post && me.generation == 0 && self.0.certificate.as_deref() == Some(me) {
             Arc::make_mut(&mut self.0).certificate = None;
         }
+        self
+    }
+
+    /// As a post gives it to the flow's source in their own meeting, whose keys vouch for it. It is of no use to any other.
+    pub fn in_person(mut self) -> Self {
+        Arc::make_mut(&mut self.0).signature = Signature::NONE;
         self
     }
 

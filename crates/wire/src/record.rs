@@ -14,7 +14,9 @@ use crate::{
 pub const MOST_RANGES: usize = 128;
 pub(crate) const RUN_TAG: u8 = 0;
 pub(crate) const PATIENT_RUN_TAG: u8 = 160;
+const HELLO_TAG: u8 = 1;
 const GOSSIP_TAG: u8 = 2;
+const NEEDED_TAG: u8 = 16;
 pub(crate) const ANSWER_TAG: u8 = 4;
 /// Of the frequent records that begin with their flow: runs, offers, answers, notices, queries and go-aheads.
 const FLOW_TAGS: [u8; 7] = [RUN_TAG, PATIENT_RUN_TAG, 3, ANSWER_TAG, 5, 9, 10];
@@ -154,6 +156,12 @@ impl Record {
             _ => Self::unknown_tag(bytes),
         };
         unknown.is_some_and(|tag| tag >= FIRST_OPTIONAL_TAG)
+    }
+
+    /// Whether it only says how things stand between two neighbours. Shorthand leaves such records as they are.
+    pub fn is_talk(bytes: &[u8]) -> bool {
+        matches!(bytes, [HELLO_TAG | NEEDED_TAG, ..])
+            || matches!(bytes, [GOSSIP_TAG, gossip @ ..] if matches!(Reader::new(gossip).get(), Ok(Gossip::Adverts(_))))
     }
 
     pub(crate) fn may_have_runs(bytes: &[u8]) -> bool {

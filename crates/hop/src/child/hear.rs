@@ -4,6 +4,8 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
+use embermesh_bundle::Instant;
+
 use super::need::RECEIPT_BYTES;
 use super::{Asking, Child, Event, Turn};
 use crate::lane::Lane;
@@ -33,7 +35,8 @@ impl Child {
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
         let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
-        match call.entries.iter().find(|entry| Some(entry.seat) == self.seat) {
+        let entry = call.entries.iter().find(|entry| Some(entry.seat) == self.seat);
+        match entry {
             Some(entry) => self.hear_entry(entry, station, &mut events),
             None if welcome.is_some() => self.await_turn(station),
             None => self.hear_no_answer(call, bytes, station),
@@ -51,6 +54,12 @@ impl Child {
             }
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
+            // A parent knows when it has missed a turn. If it says nothing, only its answer to the last was lost.
+            let is_told = entry.is_some_and(|entry| entry.answer != Answer::None);
+            if let Some(meeting) = self.meeting.as_mut().filter(|it| it.has_flights() && (is_told || self.was_bold)) {
+                meeting.give_up_flights(now);
+                self.emptied_at = Instant::ZERO;
+            }
             let round_ends = now + call.round(&station.timing);
             self.turn = Some(Turn {
                 at: now + turn.start,
@@ -84,7 +93,7 @@ impl Child {
         {
             events.push(Event::Up { certificate: core::mem::take(certificate), dialect: agreement.dialect });
             (self.meeting, self.joining) = (Some(Box::new(agreement.meeting)), None);
-            self.met = Some((self.parent, welcome.seat));
+            (self.met, self.emptied_at) = (Some((self.parent, welcome.seat)), Instant::ZERO);
             self.vigil.handle_answer(station.now);
         }
     }
@@ -93,14 +102,16 @@ impl Child {
         let now = station.now;
         let opened = match (&entry.answer, &mut self.meeting) {
             (Answer::Long(parcel), Some(meeting)) => meeting.open(parcel, 0, now),
-            (&Answer::Short { tag, ditto }, Some(meeting))
+            (&Answer::Short(tag, _), _) if self.last_short == Some(tag) => None,
+            (&Answer::Short(tag, brief), Some(meeting))
                 if self.wary_until <= now && !self.has_repeated && meeting.has_flights() =>
             {
-                let opened = meeting.open_short(tag, ditto, now);
+                let opened = meeting.open_short(tag, brief, now);
                 self.wary_until = if opened.is_none() { now + WARY_FOR } else { self.wary_until };
+                self.last_short = Some(tag);
                 opened
             }
-            (Answer::None, _) => return self.await_turn(station),
+            (Answer::None | Answer::Missed, _) => return self.await_turn(station),
             _ => None,
         };
         match opened {

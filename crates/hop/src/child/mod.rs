@@ -36,8 +36,8 @@ use crate::wire::{CertificateName, Handle, Rank, Seat, ShortTag, Terms};
 
 /// What a child asks of the node around it.
 pub trait Host {
-    /// Appends one record for the parent, or nothing.
-    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>);
+    /// Appends one record for the parent, or nothing. Returns whether it is *talk*, which no message waits for.
+    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>) -> bool;
     /// Whether one of the node's own messages for the normal lane is on no other disk.
     fn has_only_copy(&mut self) -> bool;
     /// When the duty cycle lets a lane have so much airtime.
@@ -85,12 +85,16 @@ pub struct Child {
     sent_at: Instant,
     left_at: Instant,
     sent_name: Option<ShortTag>,
+    /// When a turn last emptied its normal lane, unless some of that has been lost.
+    emptied_at: Instant,
     /// Its last data went without a turn.
     was_bold: bool,
     /// It has sent data again unasked. A short entry could be for either frame, so it asks for a long one.
     has_repeated: bool,
     /// How many frames in a row the parent has disowned.
     disowned: u8,
+    /// The last short entry that it has taken, which a parent repeats when the turn that went with it is missed.
+    last_short: Option<ShortTag>,
     /// Until then it takes no short entry.
     wary_until: Instant,
     /// A task has come since its last frame.
@@ -139,9 +143,11 @@ impl Child {
             sent_at: station.now,
             left_at: station.now,
             sent_name: None,
+            emptied_at: Instant::ZERO,
             was_bold: false,
             has_repeated: false,
             disowned: 0,
+            last_short: None,
             wary_until: Instant::ZERO,
             owes_receipt: false,
             wish: None,
@@ -165,6 +171,16 @@ impl Child {
 
     pub fn terms(&self) -> Terms {
         self.terms
+    }
+
+    /// Before when all that its normal lane had is likely to have arrived. A parent that still calls would have said otherwise.
+    pub fn handed_until(&self, station: &Station) -> Instant {
+        let silence = 2 * (self.terms.pace() + station.timing.longest_call());
+        if self.joining.is_none() && station.now < self.vigil.heard_at + silence {
+            self.emptied_at
+        } else {
+            Instant::ZERO
+        }
     }
 
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.

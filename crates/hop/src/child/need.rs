@@ -47,16 +47,23 @@ impl Child {
 }
 
 /// The turn for what is `left` in each lane after a frame of so many bytes. It asks only for what it can pay for.
-pub fn need_for(left: [usize; 2], extra: usize, sent: usize, station: &Station, host: &mut impl Host) -> Option<Need> {
+pub fn need_for(
+    left: [usize; 2],
+    is_urgent: bool,
+    extra: usize,
+    sent: usize,
+    station: &Station,
+    host: &mut impl Host,
+) -> Option<Need> {
     let (now, timing) = (station.now, station.timing);
     let rank = match left {
-        [0, _] if host.has_only_copy() => Rank::OnlyCopy,
-        [0, _] => Rank::Normal,
-        _ => Rank::Urgent,
+        _ if is_urgent => Rank::Urgent,
+        [0, _] if !host.has_only_copy() => Rank::Normal,
+        _ => Rank::OnlyCopy,
     };
     // A backlog gets no more of the urgent rank than fills up its frame.
-    let data = extra
-        + if rank == Rank::Urgent { (left[0] + left[1]).min(left[0].max(timing.frame_bytes / 2)) } else { left[1] };
+    let most = if is_urgent { left[0].max(timing.frame_bytes / 2) } else { usize::MAX };
+    let data = extra + (left[0] + left[1]).min(most);
     let overhead = FRAME_OVERHEAD + NOTE_BYTES + 2 * usize::from(!left.contains(&0));
     let mut bytes = overhead + data;
     if bytes > timing.frame_bytes {

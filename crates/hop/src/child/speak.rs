@@ -50,9 +50,7 @@ impl Child {
         let (datagram, need) = if self.joining.is_some() {
             self.write_join(opening, station, host)?
         } else {
-            // Any answer to those would have come with the turn.
             self.has_repeated = false;
-            self.meeting.as_mut().filter(|_| !turn.is_begun).into_iter().for_each(|it| it.give_up_flights(now));
             let (said, goes_on) = self.write_frame(opening, station, host)?;
             let at = now + timing.airtime(said.0.len());
             self.turn = goes_on.then_some(Turn { at, bytes: opening.later_bytes, is_begun: true, ..turn });
@@ -119,32 +117,35 @@ impl Child {
         let waiting = Lane::ALL.map(|lane| meeting.waiting(lane));
         let bytes = opening.bytes.min(overhead + PLACING_BYTES + waiting.iter().sum::<usize>());
         // It sends what it can pay for, or its earnings could all go to saying that it cannot yet pay for a whole frame.
-        let lane = if waiting[Lane::Urgent as usize] > 0 { Lane::Urgent } else { Lane::Normal };
+        let lane =
+            if waiting[Lane::Urgent as usize] > 0 && meeting.is_pressing() { Lane::Urgent } else { Lane::Normal };
         let affords = |lane, bytes| host.affords_at(lane, timing.airtime(bytes)) <= now;
         let bytes = (1..=4).rev().map(|quarters| bytes * quarters / 4).find(|bytes| affords(lane, *bytes)).unwrap_or(0);
         let lanes = if affords(Lane::Normal, bytes) { 2 } else { 1 };
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
-        let awaits_answer = opening.bytes == 0 && meeting.has_flights() || self.has_repeated;
+        let awaits_answer = cut.is_empty() && meeting.has_flights() || self.has_repeated;
         // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
         let is_repeat = opening.bytes == 0 && self.asking.has_failed();
         let left = Lane::ALL
             .map(|lane| meeting.waiting(lane) + if is_repeat && self.was_bold { meeting.in_flight(lane) } else { 0 });
-        let offsets = if opening.bytes == 0 && !meeting.is_settled() { PLACING_BYTES / 2 } else { 0 };
+        let is_urgent = left[0] > 0 && (meeting.is_pressing() || is_repeat && meeting.is_pressing_in_flight());
+        self.emptied_at = if opening.round_ends.is_some() && left[1] == 0 { now } else { self.emptied_at };
+        // A turn with no room for these would carry nothing, and so would each that followed.
+        let offsets = meeting.placing_bytes(&Lane::ALL).max(if meeting.is_settled() { 0 } else { PLACING_BYTES / 2 });
         self.was_bold = if cut.is_empty() { self.was_bold } else { opening.round_ends.is_none() };
 
         let sent = overhead + cut.bytes(Lane::Urgent) + cut.bytes(Lane::Normal);
-        let booking = booking.filter(|need| left == [0; 2] || left[0] == 0 && need.rank == Rank::Urgent);
+        let booking = booking.filter(|need| left == [0; 2] || !is_urgent && need.rank == Rank::Urgent);
         let need = if left == [0; 2] || booking.is_some() {
             booking
         } else {
-            need_for(left, offsets + growth, sent, station, host)
+            need_for(left, is_urgent, offsets + growth, sent, station, host)
         };
         let is_ready = need.is_some_and(|need| need.after.is_zero());
         let need = self.with_wish(need, station);
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
-        let goes_on = goes_on && is_ready || awaits_answer;
-        let (hold, note) =
-            (self.hold(opening, sent, station), Note { need, goes_on, is_wary: now < self.wary_until, leaves: false });
+        let (goes_on, hold) = (goes_on && is_ready, self.hold(opening, sent, station));
+        let note = Note { need, goes_on: goes_on || awaits_answer, is_wary: now < self.wary_until, leaves: false };
         let head =
             FrameHead { is_in_turn: opening.round_ends.is_some(), hold, to: self.parents_handle, from: station.handle };
         let frame = self.meeting.as_mut()?.seal(cut, head.marks(), &head.address(), note);

@@ -180,15 +180,17 @@ impl Child {
             };
             (self.promised.filter(covers).map_or(due, |(from, _)| overdue_at(from.max(due))), rank)
         });
+        // A parent that is short of airtime answers with the next turn.
+        let is_put_off = self.terms.is_behind && self.promised.is_some() && !self.was_bold;
         let doubt = match self.asking.failed {
             Some(_) => Instant::ZERO,
-            None if meeting.has_flights() => overdue_at(self.sent_at),
+            None if meeting.has_flights() && !is_put_off => overdue_at(self.sent_at),
             None => {
                 let probe_at = self.vigil.probe_at().max(self.sent_at + patience);
                 self.promised.map_or(probe_at, |(from, _)| probe_at.min(overdue_at(from) + BOOKED_WITHIN))
             }
         };
-        let is_urgent = meeting.in_flight(Lane::Urgent) > 0;
+        let is_urgent = meeting.is_pressing_in_flight();
         [urgent, normal, (doubt, if is_urgent { Rank::Urgent } else { Rank::Normal })]
     }
 

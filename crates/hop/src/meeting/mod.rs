@@ -20,10 +20,10 @@ use embermesh_bundle::{Instant, Malformed, Reader, Wire};
 
 use self::length::Length;
 use crate::cipher::{Key, TAG_BYTES};
-use crate::ditto::{Ditto, Signals};
+use crate::ditto::Signals;
 use crate::lane::{Lane, ReceiveLane, SendLane, order, streak_after};
 use crate::timing::NEVER;
-use crate::wire::{Note, ShortTag};
+use crate::wire::{Brief, Note, ShortTag};
 
 /// What a parcel takes beyond its address, note and segments.
 pub const PARCEL_OVERHEAD: usize = 3 + TAG_BYTES;
@@ -32,12 +32,14 @@ pub const PLACING_BYTES: usize = 2 + 2 * OFFSET_BYTES + 2;
 const OFFSET_BYTES: usize = 2;
 /// A lane runs no further ahead of its oldest missing byte, which is well within what an offset can say.
 const WINDOW: u64 = 8192;
+const TASK_BYTES: u64 = 128;
 const NUMBERS: u64 = 64;
 /// In the second byte.
 const IS_SETTLED: u8 = 0x40;
 const HAS_MISSED: u8 = 0x80;
 /// The note has the other bits of the first sealed byte.
 const HAS_SEGMENT: [u8; 2] = [0x40, 0x80];
+const URGENT: usize = Lane::Urgent as usize;
 const NORMAL: usize = Lane::Normal as usize;
 
 type Ranges = [Range<u64>; 2];
@@ -49,6 +51,8 @@ pub struct Meeting {
     sending: [SendLane; 2],
     /// By lane, when the caller's records may wait no longer.
     due: [Instant; 2],
+    /// The offset beyond which the urgent lane has only *talk*, which is no message and which none waits for.
+    talk_from: u64,
     streak: u8,
     /// The number of the last parcel. The first is 1.
     sent: u64,
@@ -97,6 +101,7 @@ impl Meeting {
             short_keys: secrets.map(|secret| blake3::derive_key("embermesh rounds short tag", &secret)),
             sending: Default::default(),
             due: [NEVER; 2],
+            talk_from: 0,
             streak: 0,
             sent: 0,
             flights: Vec::new(),
@@ -114,27 +119,49 @@ impl Meeting {
         self.due[lane as usize] = self.due[lane as usize].min(by);
     }
 
-    /// From when a lane has had something that should go.
+    /// From when something that ranks with a lane should have gone. Talk ranks with the normal one.
     pub fn due(&self, lane: Lane) -> Instant {
-        self.due[lane as usize]
+        match (lane, self.is_pressing()) {
+            (_, true) => self.due[lane as usize],
+            (Lane::Urgent, false) => NEVER,
+            (Lane::Normal, false) => self.due[URGENT].min(self.due[NORMAL]),
+        }
     }
 
-    /// Pulls records until more than `bytes` wait in the lane, or there are no more.
-    pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, mut pull: impl FnMut(&mut Vec<u8>)) {
-        let sending = &mut self.sending[lane as usize];
+    /// Whether the urgent lane may have more than talk to send.
+    pub fn is_pressing(&self) -> bool {
+        self.sending[URGENT].awake || self.sending[URGENT].next_offset() < self.talk_from
+    }
+
+    /// Whether it has more than talk in flight.
+    pub fn is_pressing_in_flight(&self) -> bool {
+        self.in_flight(Lane::Urgent) > 0 && self.sending[URGENT].base() < self.talk_from
+    }
+
+    /// Pulls records until more than `bytes` wait in the lane, or there are no more. `pull` says whether each is talk.
+    pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, mut pull: impl FnMut(&mut Vec<u8>) -> bool) {
+        let (sending, mut has_message) = (&mut self.sending[lane as usize], false);
         let base = sending.base();
         sending.fill(bytes as u64, &mut Vec::new(), |record| {
-            pull(record);
+            has_message |= !pull(record) && !record.is_empty();
             if lane == Lane::Normal {
                 self.signals.handle_pulled(record, base);
             }
         });
+        if lane == Lane::Urgent && has_message {
+            self.talk_from = sending.end();
+        }
         self.review_due(lane, now);
     }
 
     /// The bytes that have been pulled, and are yet to be sent or to be sent again.
     pub fn waiting(&self, lane: Lane) -> usize {
         self.sending[lane as usize].waiting() as usize
+    }
+
+    /// How many of those in the normal lane, from its end, dittos can stand for.
+    pub fn repeats_waiting(&self) -> usize {
+        self.signals.trailing_bytes().min(self.waiting(Lane::Normal))
     }
 
     /// Whether all that has been sent is acknowledged.
@@ -161,6 +188,16 @@ impl Meeting {
         self.length.limit()
     }
 
+    /// The peer is known to have given up on the parcels that were missed.
+    pub fn forget_missed(&mut self) {
+        self.missed = 0;
+    }
+
+    /// Whether the peer has acknowledged every parcel and byte.
+    pub fn is_in_step(&self) -> bool {
+        self.acknowledged == self.sent && self.is_settled()
+    }
+
     /// Takes whatever is still in flight to be lost.
     pub fn give_up_flights(&mut self, now: Instant) {
         for (_, ranges) in core::mem::take(&mut self.flights) {
@@ -185,8 +222,10 @@ impl Meeting {
                 let range = sending.take_pulled(room);
                 (room, self.streak) = (room - (range.end - range.start), streak_after(lane, self.streak));
                 cut.ranges[lane as usize] = range;
-                // What is left goes to the back of the queue.
-                self.due[lane as usize] = now;
+                // What is left goes to the back of the queue, unless it is only the end of something urgent.
+                if lane == Lane::Normal || sending.waiting() > cut.bytes(lane) as u64 + TASK_BYTES {
+                    self.due[lane as usize] = now;
+                }
                 self.review_due(lane, now);
             }
         }
@@ -250,38 +289,36 @@ impl Meeting {
         })
     }
 
-    /// Whether a short entry could say all that a long one would, and if so with which ditto.
-    pub fn fits_short_entry(&self) -> Option<Option<Ditto>> {
-        let is_plain = self.missed == 0 && self.acknowledged == self.sent;
-        (is_plain && self.is_settled()).then(|| self.signals.repeat_at(self.sending[NORMAL].base()))
+    /// What a short entry would say, if one could say all that a long one would. Its tag covers what the peer has heard.
+    /// So unless they are in step, the caller must be sure that the peer `has_told_all`, and has heard nothing since.
+    pub fn fits_short_entry(&self, has_told_all: bool) -> Option<Brief> {
+        let skipped = u8::try_from(self.sent - self.acknowledged).ok().filter(|it| *it <= Brief::MOST_SKIPPED)?;
+        let is_known = self.is_in_step() || has_told_all && !self.has_flights() && !self.sending[NORMAL].has_holes();
+        (self.missed == 0 && is_known)
+            .then(|| Brief { ditto: self.signals.repeat_at(self.sending[NORMAL].base()), skipped })
     }
 
     /// Says that all of the peer's parcels have come. Ask [`Self::fits_short_entry`] first.
-    pub fn seal_short(&mut self, ditto: Option<Ditto>, now: Instant) -> ShortTag {
+    pub fn seal_short(&mut self, brief: Brief, now: Instant) -> ShortTag {
         self.sent += 1;
-        if let Some(ditto) = ditto {
-            let cut = self.cut(ditto.lane_bytes(), &[Lane::Normal], now);
-
-            self.flights.push((self.sent, cut.ranges));
+        if let Some(ditto) = brief.ditto {
+            let range = self.sending[NORMAL].take_pulled(ditto.lane_bytes() as u64);
+            self.flights.push((self.sent, [0..0, range]));
+            self.review_due(Lane::Normal, now);
         }
-        short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), ditto)
+        short_tag(&self.short_keys[0], self.sent, self.heard, self.sending[NORMAL].base(), brief)
     }
 
     /// The same as [`Self::open`], for a short entry.
-    pub fn open_short(
-        &mut self,
-        tag: ShortTag,
-        ditto: Option<Ditto>,
-        now: Instant,
-    ) -> Option<Result<Opened, Malformed>> {
-        let (number, acknowledged) = (self.heard + 1, self.flights.last()?.0);
+    pub fn open_short(&mut self, tag: ShortTag, brief: Brief, now: Instant) -> Option<Result<Opened, Malformed>> {
+        let (number, acknowledged) = (self.heard + 1 + u64::from(brief.skipped), self.flights.last()?.0);
         let offset = self.receiving[NORMAL].next_offset();
-        let again = if let Some(ditto) = ditto { Some(self.signals.again(ditto)?) } else { None };
-        (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, ditto)).then(|| {
+        let again = if let Some(ditto) = brief.ditto { Some(self.signals.again(ditto)?) } else { None };
+        (tag == short_tag(&self.short_keys[1], number, acknowledged, offset, brief)).then(|| {
             self.note_heard(number, true);
             self.acknowledge(acknowledged, 0, now);
             let mut opened =
-                Opened { note: Note::default(), has_data: ditto.is_some(), skipped: 0, records: Vec::new() };
+                Opened { note: Note::default(), has_data: again.is_some(), skipped: 0, records: Vec::new() };
             again.map(|bytes| self.receive(Lane::Normal, offset, &bytes, &mut opened.records)).transpose()?;
             Ok(opened)
         })
@@ -353,8 +390,7 @@ fn covered(header: &[u8], acknowledged: u64, offsets: Option<[u64; 2]>) -> Vec<u
     covered
 }
 
-fn short_tag(key: &[u8; 32], number: u64, acknowledged: u64, offset: u64, ditto: Option<Ditto>) -> ShortTag {
-    let hash =
-        blake3::keyed_hash(key, &((number, acknowledged), (offset, ditto.map_or(0, Ditto::record_bytes))).to_bytes());
+fn short_tag(key: &[u8; 32], number: u64, acknowledged: u64, offset: u64, brief: Brief) -> ShortTag {
+    let hash = blake3::keyed_hash(key, &((number, acknowledged), (offset, brief)).to_bytes());
     core::array::from_fn(|index| hash.as_bytes()[index])
 }

@@ -13,7 +13,10 @@ pub(crate) fn pair() -> [Meeting; 2] {
 pub(crate) fn queue(meeting: &mut Meeting, lane: Lane, record: &[u8]) {
     let mut record = Some(record);
     meeting.wake(lane, NOW);
-    meeting.fill(lane, usize::MAX, NOW, |out| out.extend(record.take().unwrap_or_default()));
+    meeting.fill(lane, usize::MAX, NOW, |out| {
+        out.extend(record.take().unwrap_or_default());
+        out == b"hello"
+    });
 }
 
 fn parcel(meeting: &mut Meeting, room: usize) -> Vec<u8> {
@@ -33,7 +36,7 @@ fn awaiting_a_signal() -> [Meeting; 2] {
         pass(&mut child, &mut parent);
         queue(&mut parent, Lane::Normal, &[31, 0]);
         if reading == 0 {
-            assert_eq!(parent.fits_short_entry(), Some(None));
+            assert_eq!(parent.fits_short_entry(false), Some(Brief::default()));
             pass(&mut parent, &mut child);
         }
     }
@@ -43,9 +46,9 @@ fn awaiting_a_signal() -> [Meeting; 2] {
 #[test]
 fn a_ditto_acknowledges_a_frame_and_repeats_the_signal_once() {
     let [mut child, mut parent] = awaiting_a_signal();
-    let ditto = parent.fits_short_entry().unwrap();
+    let ditto = parent.fits_short_entry(false).unwrap();
     let tag = parent.seal_short(ditto, NOW);
-    assert!(child.open_short(tag, None, NOW).is_none() && !child.is_settled());
+    assert!(child.open_short(tag, Brief::default(), NOW).is_none() && !child.is_settled());
     assert_eq!(child.open_short(tag, ditto, NOW).unwrap().unwrap().records, [(Lane::Normal, vec![31, 0])]);
     assert!(child.is_settled());
 
@@ -55,12 +58,42 @@ fn a_ditto_acknowledges_a_frame_and_repeats_the_signal_once() {
 }
 
 #[test]
+fn one_short_entry_makes_up_for_another_that_was_lost() {
+    let [mut child, mut parent] = awaiting_a_signal();
+    let _lost = parent.seal_short(parent.fits_short_entry(false).unwrap(), NOW);
+    queue(&mut child, Lane::Normal, &[2; 40]);
+    assert_eq!(pass(&mut child, &mut parent), [(Lane::Normal, vec![2; 40])]);
+    parent.give_up_flights(NOW);
+    queue(&mut parent, Lane::Normal, &[31, 0]);
+
+    assert_eq!(parent.fits_short_entry(false), None, "the lost entry may only have crossed the frame");
+    let brief = parent.fits_short_entry(true).unwrap();
+    let tag = parent.seal_short(brief, NOW);
+    assert_eq!(child.open_short(tag, brief, NOW).unwrap().unwrap().records, vec![(Lane::Normal, vec![31, 0]); 2]);
+    pass(&mut child, &mut parent);
+    assert!(child.is_settled() && parent.is_in_step());
+}
+
+#[test]
+fn talk_ranks_with_the_normal_lane_until_a_message_follows_it() {
+    let [mut child, mut parent] = pair();
+    let due = |child: &Meeting| Lane::ALL.map(|lane| child.due(lane));
+    queue(&mut child, Lane::Urgent, b"hello");
+    assert_eq!(due(&child), [NEVER, NOW]);
+    queue(&mut child, Lane::Urgent, b"fire");
+    assert_eq!(due(&child), [NOW, NEVER]);
+    pass(&mut child, &mut parent);
+    queue(&mut child, Lane::Urgent, b"hello");
+    assert_eq!(due(&child), [NEVER, NOW]);
+}
+
+#[test]
 fn a_lucky_guess_at_a_short_tag_misplaces_no_byte() {
     let [mut child, mut parent] = awaiting_a_signal();
     pass(&mut parent, &mut child);
     queue(&mut child, Lane::Normal, &[2; 40]);
     let _lost = parcel(&mut child, 200);
-    let guesses = (0..=u16::MAX).filter(|guess| child.open_short(guess.to_le_bytes(), None, NOW).is_some());
+    let guesses = (0..=u16::MAX).filter(|guess| child.open_short(guess.to_le_bytes(), Brief::default(), NOW).is_some());
     assert_eq!(guesses.count(), 1);
     queue(&mut child, Lane::Normal, &[3; 40]);
     assert!(parent.open(&parcel(&mut child, 200), 0, NOW).is_none());

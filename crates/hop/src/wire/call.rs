@@ -1,5 +1,6 @@
 //! A parent's call. It answers the last round, and lays out the next. With no entries it is any node's beacon.
 
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use core::fmt;
 use core::ops::Range;
@@ -14,6 +15,11 @@ use crate::timing::Timing;
 
 /// The usual length of a call that holds nothing.
 pub const PLAIN_CALL_BYTES: usize = 13;
+/// The head of an entry is one byte, unless it passes over so many seats. Its low four bits give the entry's kind.
+pub const FAR_SEATS: usize = 15;
+/// A kind is one of five answers times this, plus how the turn is told: not at all, as the call's usual size, or in full.
+const TURN_FORMS: u8 = 3;
+const MISSED_KIND: u8 = 15;
 
 /// How many hops a node is from a post.
 pub type Depth = u8;
@@ -88,10 +94,40 @@ pub struct Entry {
 pub enum Answer {
     /// With no turn, it says that the child's knock has been heard.
     None,
+    /// Nothing came in the child's last turn. It goes only with another.
+    Missed,
     /// All of the child's frames have come.
-    Short { tag: ShortTag, ditto: Option<Ditto> },
+    Short(ShortTag, Brief),
     /// A [parcel](crate::meeting) with no address.
     Long(Vec<u8>),
+}
+
+/// What a short entry says beside its tag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Brief {
+    pub ditto: Option<Ditto>,
+    /// How many entries the child has missed since the last that it acknowledged.
+    pub skipped: u8,
+}
+
+impl Brief {
+    pub const MOST_SKIPPED: u8 = 3;
+    const USUAL: [Self; 2] = [Self { ditto: None, skipped: 0 }, Self { ditto: Some(Ditto::USUAL), skipped: 0 }];
+
+    /// What it adds to the head of an entry, with its tag.
+    pub fn entry_bytes(self) -> usize {
+        size_of::<ShortTag>() + usize::from(!Self::USUAL.contains(&self))
+    }
+}
+
+impl Wire for Brief {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.ditto.map_or(0, Ditto::to_bits) | self.skipped << 6);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        input.get().map(|byte: u8| Self { ditto: Ditto::from_bits(byte), skipped: byte >> 6 })
+    }
 }
 
 impl Terms {
@@ -151,7 +187,8 @@ impl fmt::Display for Call {
             write!(f, ", {}", entry.seat)?;
             match &entry.answer {
                 Answer::None => Ok(()),
-                Answer::Short { ditto, .. } => f.write_str(if ditto.is_some() { " ditto" } else { " short" }),
+                Answer::Missed => f.write_str(" missed"),
+                Answer::Short(_, brief) => f.write_str(if brief.ditto.is_some() { " ditto" } else { " short" }),
                 Answer::Long(parcel) => write!(f, " long {}", parcel.len()),
             }?;
             entry.turn.iter().try_for_each(|size| write!(f, " turn {}", size.bytes()))
@@ -174,25 +211,7 @@ impl Wire for Call {
         self.certificate.iter().for_each(|certificate| certificate.encode(out));
         has_disowned.then(|| self.disowned.encode(out));
         has_welcomes.then(|| self.welcomes.encode(out));
-        let mut next = 0;
-        for Entry { seat, answer, turn } in &self.entries {
-            let kind = match answer {
-                Answer::None => 0,
-                Answer::Short { ditto: None, .. } => 1,
-                Answer::Short { ditto: Some(Ditto::USUAL), .. } => 2,
-                _ => 3,
-            };
-            ((u32::from(*seat) - next) << 3 | kind << 1 | u32::from(turn.is_some())).encode(out);
-            turn.iter().for_each(|size| size.encode(out));
-            match answer {
-                Answer::None => {}
-                // No parcel is as short as a ditto, so one length serves for both.
-                Answer::Short { tag, ditto: Some(ditto) } if kind == 3 => (ditto.record_bytes(), *tag).encode(out),
-                Answer::Short { tag, .. } => tag.encode(out),
-                Answer::Long(parcel) => parcel.encode(out),
-            }
-            next = u32::from(*seat) + 1;
-        }
+        encode_entries(&self.entries, out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -201,7 +220,7 @@ impl Wire for Call {
         if is_signed {
             return Err(Malformed("the flag for a signed call is reserved"));
         }
-        let mut call = Self {
+        Ok(Self {
             from,
             counter,
             role: ROLES[usize::from(flags & 3)],
@@ -211,24 +230,64 @@ impl Wire for Call {
             certificate: optional(has_certificate, input)?,
             disowned: optional(has_disowned, input)?.unwrap_or_default(),
             welcomes: optional(has_welcomes, input)?.unwrap_or_default(),
-            entries: Vec::new(),
-        };
-        while !input.is_empty() {
-            let (head, next): (u32, _) = (input.get()?, call.entries.last().map_or(0, |last| u32::from(last.seat) + 1));
-            let seat = Seat::try_from(next + (head >> 3)).map_err(|_| Malformed("impossible seat"))?;
-            let turn = optional(head & 1 != 0, input)?;
-            let answer = match head >> 1 & 3 {
-                0 => Answer::None,
-                3 => match input.get().map(|len| (len, Ditto::of(len)))? {
-                    (len, None) => Answer::Long(input.take(len)?.to_vec()),
-                    (_, ditto) => Answer::Short { tag: input.get()?, ditto },
-                },
-                kind => Answer::Short { tag: input.get()?, ditto: (kind == 2).then_some(Ditto::USUAL) },
-            };
-            call.entries.push(Entry { seat, answer, turn });
-        }
-        Ok(call)
+            entries: decode_entries(input)?,
+        })
     }
+}
+
+/// The commonest size of turn is told only once, in the first entry that has it.
+fn encode_entries(entries: &[Entry], out: &mut Vec<u8>) {
+    let mut counts = BTreeMap::new();
+    let turns = entries.iter().filter(|entry| entry.answer != Answer::Missed).filter_map(|entry| entry.turn);
+    turns.for_each(|size| *counts.entry(size).or_insert(0) += 1);
+    let usual = counts.into_iter().max_by_key(|(_, count)| *count).map(|(size, _)| size);
+    let (mut next, mut is_told) = (0, false);
+    for Entry { seat, answer, turn } in entries {
+        let form = turn.map_or(0, |size| if Some(size) == usual && *answer != Answer::Missed { 1 } else { 2 });
+        let kind = match answer {
+            Answer::Missed if turn.is_some() => MISSED_KIND,
+            Answer::None | Answer::Missed => form,
+            Answer::Short(_, brief) => {
+                form + TURN_FORMS * (1 + Brief::USUAL.iter().take_while(|usual| *usual != brief).count() as u8)
+            }
+            Answer::Long(_) => form + TURN_FORMS * 4,
+        };
+        let passed = usize::from(*seat) - next;
+        out.push((passed.min(FAR_SEATS) as u8) << 4 | kind);
+        passed.checked_sub(FAR_SEATS).iter().for_each(|further| further.encode(out));
+        turn.filter(|_| form == 2 || !core::mem::replace(&mut is_told, true)).iter().for_each(|size| size.encode(out));
+        match answer {
+            Answer::None | Answer::Missed => {}
+            Answer::Short(tag, brief) if Brief::USUAL.contains(brief) => tag.encode(out),
+            Answer::Short(tag, brief) => (*tag, *brief).encode(out),
+            Answer::Long(parcel) => parcel.encode(out),
+        }
+        next = usize::from(*seat) + 1;
+    }
+}
+
+fn decode_entries(input: &mut Reader) -> Result<Vec<Entry>, Malformed> {
+    let (mut entries, mut usual) = (Vec::<Entry>::new(), None);
+    while !input.is_empty() {
+        let (head, next): (u8, _) = (input.get()?, entries.last().map_or(0, |last| usize::from(last.seat) + 1));
+        let (passed, kind) = (usize::from(head >> 4), head & 15);
+        let further: Seat = optional(passed == FAR_SEATS, input)?.unwrap_or(0);
+        let seat = Seat::try_from(next + passed + usize::from(further)).map_err(|_| Malformed("impossible seat"))?;
+        let turn = match kind % TURN_FORMS {
+            0 if kind != MISSED_KIND => None,
+            1 => Some(*usual.insert(usual.map_or_else(|| input.get(), Ok)?)),
+            _ => Some(input.get()?),
+        };
+        let answer = match kind / TURN_FORMS {
+            0 => Answer::None,
+            usual @ (1 | 2) => Answer::Short(input.get()?, Brief::USUAL[usize::from(usual) - 1]),
+            3 => Answer::Short(input.get()?, input.get()?),
+            4 => Answer::Long(input.get()?),
+            _ => Answer::Missed,
+        };
+        entries.push(Entry { seat, answer, turn });
+    }
+    Ok(entries)
 }
 
 fn optional<T: Wire>(is_there: bool, input: &mut Reader) -> Result<Option<T>, Malformed> {

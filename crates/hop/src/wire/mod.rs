@@ -13,7 +13,7 @@ mod level;
 #[cfg(test)]
 mod tests;
 
-pub use call::{Answer, Beacon, CUT_OFF, Call, Depth, Entry, PLAIN_CALL_BYTES, Seat, Terms, Welcome};
+pub use call::{Answer, Beacon, Brief, CUT_OFF, Call, Depth, Entry, FAR_SEATS, PLAIN_CALL_BYTES, Seat, Terms, Welcome};
 use embermesh_bundle::Role;
 pub use frame::{FRAME_OVERHEAD, FrameHead, KNOCK_BYTES, Need, Note, Rank, Size};
 pub use join::{CERTIFICATE_BYTES, CertificateName, JOIN_BYTES, Join, certificate_name};

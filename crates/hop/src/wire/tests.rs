@@ -35,10 +35,11 @@ fn call() -> Call {
         disowned: vec![[0xd1, 0xd2]],
         welcomes: vec![Welcome { node: NodeId(9), seat: 40, knows: 0xcc, answer: Vec::new() }],
         entries: vec![
-            entry(0, Answer::Short { tag: [0x11, 0x12], ditto: Some(Ditto::USUAL) }, None),
-            entry(3, Answer::Short { tag: [0x21, 0x22], ditto: Ditto::of(4) }, Some(56)),
-            entry(4, Answer::Short { tag: [0x31, 0x32], ditto: None }, None),
+            entry(0, Answer::Short([0x11, 0x12], Brief { ditto: Some(Ditto::USUAL), skipped: 0 }), None),
+            entry(3, Answer::Short([0x21, 0x22], Brief { ditto: Ditto::of(4, 2), skipped: 1 }), Some(56)),
+            entry(4, Answer::Short([0x31, 0x32], Brief::default()), Some(56)),
             entry(5, Answer::Long(vec![0xee; 11]), None),
+            entry(6, Answer::Missed, Some(56)),
             entry(40, Answer::None, Some(960)),
         ],
     }
@@ -49,7 +50,7 @@ fn a_call() {
     let bytes = call().to_bytes();
     assert_eq!(
         hex(&bytes),
-        "ac02a1a2a3076700a71900060201d1d2010928cc00041112171c042122023132060beeeeeeeeeeeeeeeeeeeeee910296"
+        "ac02a1a2a3076700a71900060201d1d2010928cc000611122a1c21224c0431320c0beeeeeeeeeeeeeeeeeeeeee0f1cf21296"
     );
     assert_eq!(Call::from_bytes(&bytes), Ok(call()));
 }
@@ -93,7 +94,7 @@ fn a_frame_that_books_and_its_short_answer() {
     assert_eq!(FrameHead::parse(&frame), Some(head));
     let opened = parent.open(&frame, FrameHead::ADDRESS_BYTES, now).unwrap().unwrap();
     assert_eq!((opened.note, opened.records), (note, vec![(Lane::Normal, b"reading".to_vec())]));
-    assert_eq!(hex(&parent.seal_short(None, now)), "20d7");
+    assert_eq!(hex(&parent.seal_short(Brief::default(), now)), "20d7");
 }
 
 proptest! {

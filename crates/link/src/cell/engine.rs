@@ -127,6 +127,7 @@ impl ModemEngine for Cell {
         let reception = &self.neighbours.all.get(&peer).filter(|_| self.meetings.contains_key(&peer))?.reception;
         let limit = self.children.get(&peer).map_or_else(|| self.parent.frame_limit(peer), Child::frame_limit);
         Some(LinkReport {
+            handed_until: self.children.get(&peer).map(|child| child.handed_until(&self.station)),
             radio: self.radio,
             loss: reception.loss(),
             frame_limit: limit.filter(|limit| *limit < self.station.timing.frame_bytes),

@@ -33,8 +33,9 @@ struct Around<'a> {
 }
 
 impl Host for Around<'_> {
-    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>) {
+    fn pull(&mut self, lane: Lane, out: &mut Vec<u8>) -> bool {
         self.source.pull(self.parent, lane, out);
+        self.source.is_talk(out)
     }
 
     fn has_only_copy(&mut self) -> bool {

@@ -268,6 +268,7 @@ impl Modem {
     pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
         let meeting = self.meetings.get(&peer)?;
         Some(LinkReport {
+            handed_until: None,
             radio: self.radio,
             loss: meeting.price.loss,
             frame_limit: meeting.exchange.length.limit(),

@@ -204,6 +204,14 @@ impl Outbound for Core {
         self.shorten(peer, lane, out, start);
     }
 
+    fn is_talk(&self, record: &[u8]) -> bool {
+        Record::is_talk(record)
+    }
+
+    fn is_awaited_by(&mut self, peer: NodeId) -> bool {
+        self.common.neighbours.get(&peer).is_some_and(|neighbour| neighbour.awaits_answer())
+    }
+
     fn pull_cast(&mut self, radio: usize, room: usize, out: &mut Vec<u8>) {
         self.curator().pull_cast(radio, room, out);
     }

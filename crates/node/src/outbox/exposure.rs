@@ -123,7 +123,13 @@ impl Exposures {
             return;
         }
         let (now, is_alone) = (io.now(), takers(id, io).next().is_none());
-        let on_one_disk = io.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
+        // What has gone in turns takes no more air, though a frugal parent may be long in signalling custody.
+        let handed_until = takers(id, io).filter_map(|one| one.handed_until).max().filter(|at| *at > Instant::ZERO);
+        let on_one_disk = io.flows.get(&id).map(|flow| {
+            let has_gone = |held: &&Held| handed_until.is_some_and(|at| now - at <= io.clock.least_age(held.stamp));
+            let gone = flow.among(&self.flows[&id].waiting).take_while(has_gone).map(|held| held.seq).collect();
+            flow.on_one_disk().without(&gone).union(flow.embargoed())
+        });
         self.flows.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
             if is_alone {
@@ -142,7 +148,10 @@ impl Exposures {
         {
             return Err(Refusal::RateLimited);
         }
-        if flow.bytes_of(waiting) < LEAST_WAITING_BYTES {
+        // A parent serves its children in turn, so one that reads seldom is not what keeps the others waiting.
+        let is_seldom = takers(id, io).any(|one| one.handed_until.is_some())
+            && flow.among(waiting).next_back().is_some_and(|newest| io.clock.least_age(newest.stamp) >= LATE_AFTER);
+        if is_seldom || flow.bytes_of(waiting) < LEAST_WAITING_BYTES {
             return Ok(());
         }
         let waited = io.clock.least_age(oldest.stamp).min(now - *clear_at);

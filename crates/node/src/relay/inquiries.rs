@@ -89,7 +89,7 @@ impl Taker<'_> {
             query.pieces.subtract(&self.board.known_outcomes(self.common, self.ends, id));
         }
         let settled = self.board.known_outcomes(self.common, self.ends, id).intersection(&query.pieces);
-        query.pieces.subtract(&self.herald().answer_with_notice(from, id, settled));
+        query.pieces.subtract(&self.herald().answer_after(query.hops, from, id, settled));
         if query.pieces.is_empty()
             || (!query.is_entrusted && self.holding(|holds, view| holds.forestalls(view, from, id)))
         {

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Seq};
+use embermesh_link::Engine;
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
 
@@ -13,6 +14,8 @@ use crate::flow::Holdings;
 
 /// A flow that brings nothing for this long may have stopped, and then waiting gathers nothing more.
 pub(super) const IDLE_AFTER: Duration = Duration::from_secs(130);
+/// Under rounds, a flow whose pieces have been further apart than half of that gets twice their period, up to this.
+const LONGEST_IDLE: Duration = Duration::from_secs(400);
 
 /// When a holder expects the next receipt of a flow, or its destination owes one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +28,8 @@ pub struct NextReceipt {
     /// When the latest piece came, and its number.
     active_at: Instant,
     latest: Option<Seq>,
+    /// The last two lulls between pieces, in seconds.
+    lulls_s: [u16; 2],
     has_had_word: bool,
     /// A stalled post has told the source that this piece waits unread.
     pub(super) told_unread: Option<Seq>,
@@ -37,7 +42,7 @@ impl NextReceipt {
 
     /// Until when silence says nothing of the path.
     pub fn held_back_until(self, now: Instant) -> Option<Instant> {
-        Some((self.since? + self.patience.span()).min(self.active_at + IDLE_AFTER)).filter(|&until| now < until)
+        Some((self.since? + self.patience.span()).min(self.idle_at())).filter(|&until| now < until)
     }
 
     pub fn is_held_back(self, now: Instant) -> bool {
@@ -60,20 +65,32 @@ impl NextReceipt {
         let past_ms = (since.as_millis() + id.epoch.bits()).checked_rem(period_ms)?;
         // The first comes late, since a start is when the air is at its scarcest.
         let past_ms = if self.has_had_word { past_ms } else { past_ms / 2 };
-        Some((since + Duration::from_millis(period_ms - past_ms)).min(self.active_at + IDLE_AFTER))
+        Some((since + Duration::from_millis(period_ms - past_ms)).min(self.idle_at()))
     }
 
-    pub(super) fn handle_pieces(&mut self, patience: Patience, now: Instant) {
-        self.active_at = now;
+    pub(super) fn handle_pieces(&mut self, patience: Patience, engine: Engine, now: Instant) {
+        self.handle_activity(engine, now);
         self.set_patience(patience, now);
     }
 
     /// A holder has this `patience` now, and `latest` is its highest piece.
-    pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, now: Instant) {
+    pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, engine: Engine, now: Instant) {
         if latest > self.latest {
-            (self.latest, self.active_at) = (latest, now);
+            self.latest = latest;
+            self.handle_activity(engine, now);
         }
         self.set_patience(patience, now);
+    }
+
+    fn idle_at(self) -> Instant {
+        let period = Duration::from_secs(self.lulls_s[0].min(self.lulls_s[1]).into());
+        self.active_at + (2 * period).clamp(IDLE_AFTER, LONGEST_IDLE)
+    }
+
+    fn handle_activity(&mut self, engine: Engine, now: Instant) {
+        let lull_s = u16::try_from((now - std::mem::replace(&mut self.active_at, now)).as_secs()).unwrap_or(0);
+        // Pieces that come together are one batch.
+        self.lulls_s = if lull_s > 5 && engine == Engine::Rounds { [lull_s, self.lulls_s[0]] } else { self.lulls_s };
     }
 
     fn set_patience(&mut self, patience: Patience, now: Instant) {

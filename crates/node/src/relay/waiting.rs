@@ -26,7 +26,7 @@ impl Planner<'_> {
         let patience = if wished > Patience::NONE && self.can_wait(id) { wished } else { Patience::NONE };
         let (now, flow) = (self.common.now(), self.common.flows.get_mut(&id)?);
         let (latest, receipt) = (flow.held().last(), &mut flow.relay.receipt);
-        receipt.handle_review(patience, latest, now);
+        receipt.handle_review(patience, latest, self.common.tuning.engine, now);
         receipt.held_back_until(now)
     }
 

@@ -7,18 +7,25 @@ use embermesh_hop::child::Step;
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{LAG, PAUSE, SYNC, steps_in};
-use embermesh_hop::wire::{Answer, Beacon, Call, Depth, Level, Seat, Terms};
+use embermesh_hop::wire::{Answer, Beacon, Call, Depth, FAR_SEATS, Level, Rank, Seat, Terms};
 
 use super::due::LEAST_CALL_BYTES;
 use super::pace::{CROWD, Pace};
-use super::schedule::{Claim, Room, rest, schedule};
-use super::{Parent, Round};
+use super::schedule::{ACKNOWLEDGING_TURN, Claim, Room, rest, schedule};
+use super::{Parent, Round, thrift};
 use crate::duty::Duty;
 use crate::{Lane, Outbound};
 
 /// Calls that only disown frames are so many frames apart, and that doubles so often at most.
 const DISOWNING_APART: u32 = 2;
 const MOST_DOUBLINGS: u32 = 8;
+/// Until this share of its savings is gone, a frugal parent sends one child's data with each call.
+const SPENT_FROM: f32 = 0.88;
+/// Among more seats than this, most entries pass over many.
+const MANY_SEATS: usize = 400;
+/// Where no other cell has been heard for the first of these, turns are lengthened until their round takes the second.
+const RIVALS_REMEMBERED: Duration = Duration::from_secs(120);
+const AMPLE_ROUND: Duration = Duration::from_millis(2500);
 
 /// What the rest of the node has to say in a call.
 pub struct Heading {
@@ -45,29 +52,58 @@ impl Parent {
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
         let lanes = &Lane::ALL[..if affordable[Lane::Normal as usize] >= LEAST_CALL_BYTES { 2 } else { 1 }];
-        let (seats, claims) = self.claims(lanes, station, source);
+        self.pace.for_duty = Pace::pause_for_duty(crowd, duty, now, &timing);
+        let (mut seats, mut claims) = self.claims(lanes, station, source);
         let is_urgent = claims.iter().any(|claim| claim.rank.lane() == Lane::Urgent);
+        if !is_urgent && heading.lent.is_none() && now < self.pace.free_at[Lane::Normal as usize] {
+            // What woke the urgent lane was only talk.
+            return Step::WaitUntil(now);
+        }
+        let (all_claims, owed) = (claims.len(), |claims: &[Claim]| claims.iter().filter(|claim| claim.is_owed).count());
+        let all_owed = owed(&claims);
+        // A node that has only copies of its own may be sending those.
+        if Pace::is_frugal(duty, now) && crowd >= CROWD && !source.has_only_copy(Lane::Normal) {
+            let oldest = thrift::oldest_data(&claims, duty.spent_share(now) < SPENT_FROM, now);
+            let trimmed = seats.into_iter().zip(claims).enumerate().filter_map(|(index, (seat, mut claim))| {
+                let can_await_turn = self.members[usize::from(seat)].can_await_turn(now);
+                thrift::trim(&mut claim, oldest == Some(index), can_await_turn).then_some((seat, claim))
+            });
+            (seats, claims) = trimmed.unzip();
+        }
         let mut call = Call {
             from: station.own.party,
             counter: self.counter.wrapping_add(1),
             role: station.role,
             depth: heading.depth,
-            terms: Terms { crowd: Level::at_least(crowd), books, ..Terms::default() },
+            terms: Terms {
+                crowd: Level::at_least(crowd),
+                books,
+                is_behind: owed(&claims) < all_owed,
+                ..Terms::default()
+            },
             certificate: (self.shows_certificate && heading.beacon.is_none()).then(|| station.own.certificate.clone()),
             beacon: heading.beacon,
             disowned: self.disowned.names.clone(),
             welcomes: Vec::new(),
             entries: Vec::new(),
         };
-        // The count of welcomes takes a byte, and so does each step of over 2,048 seats.
+        // The count of welcomes takes a byte, and so does the usual size of a turn.
         let fixed = CallSeal::OVERHEAD
             + call.to_bytes().len()
             + Terms::BYTES * usize::from(crowd == 0)
-            + 1
-            + self.members.len() / 2048;
+            + 2
+            + self.far_steps(claims.len());
         let limits = seats.iter().filter_map(|seat| self.members[usize::from(*seat)].frame_limit());
         let call_bytes =
             limits.fold(timing.frame_bytes, usize::min).min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
+        let urgent = || claims.iter().filter(|claim| claim.rank == Rank::Urgent);
+        let for_urgent = (fixed + urgent().map(Claim::call_bytes).sum::<usize>()).min(timing.frame_bytes);
+        let affords_at = duty.allowed(timing.airtime(for_urgent))[Lane::Urgent as usize];
+        if is_urgent && heading.lent.is_none() && now < affords_at && !urgent().any(Claim::has_urgent_turn) {
+            // A task that went in parts as they were earned would take twice the airtime, and so twice as long.
+            self.pace.free_at = self.pace.free_at.map(|at| at.max(affords_at));
+            return Step::WaitUntil(affords_at);
+        }
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
         let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
         let pause = Pace::pause(crowd * u32::from(is_crowd), duty, now, &timing);
@@ -75,7 +111,13 @@ impl Parent {
             call_bytes: call_bytes.unwrap_or(0),
             round: self.pace.longest_round(is_urgent, pause, guard, &timing),
             guard,
+            acknowledging_turn: ACKNOWLEDGING_TURN,
         };
+        if self.pace.is_thrifty() && heading.lent.is_none() {
+            let is_alone = station.rival_heard_at.is_none_or(|at| at + RIVALS_REMEMBERED < now);
+            let span = if is_alone { (self.pace.for_duty / 3).min(AMPLE_ROUND) } else { Duration::ZERO };
+            room.acknowledging_turn = thrift::level_turns(&mut claims, span, guard, &timing).max(ACKNOWLEDGING_TURN);
+        }
         if let Some(lent) = heading.lent {
             let time = lent.time.checked_sub(timing.airtime(fixed) + timing.guard() + PAUSE);
             let Some(time) = time else { return Step::WaitUntil(now) };
@@ -103,9 +145,9 @@ impl Parent {
         let is_empty = call.entries.is_empty() && call.welcomes.is_empty();
         if call_bytes.is_none() || is_empty && call.beacon.is_none() && self.disowning_at() > now {
             // What waits is too long for what the duty cycle has in hand.
-            let retry_at =
-                if claims.is_empty() && call_bytes.is_some() { now } else { now + pause.max(timing.frame()) };
-            self.pace.free_at = self.pace.free_at.map(|at| at.max(retry_at));
+            let retry_at = if all_claims == 0 && call_bytes.is_some() { now } else { now + pause.max(timing.frame()) };
+            let held = usize::from(!is_urgent && call_bytes.is_some());
+            self.pace.free_at[held..].iter_mut().for_each(|at| *at = retry_at.max(*at));
             return Step::WaitUntil(retry_at);
         }
         if lanes.len() == 1 {
@@ -113,14 +155,18 @@ impl Parent {
             oldest = oldest.min(self.due()[Lane::Normal as usize]);
             call.terms.is_behind = true;
         }
-        // A call that is full costs as little for each child as any can.
-        let can_go_on = is_full && affordable[Lane::Normal as usize] >= 2 * timing.frame_bytes;
+        // A call that is full costs as little for each child as any can. So the next waits only until it can be as long.
+        let wanted = (fixed + claims.iter().map(Claim::call_bytes).sum::<usize>()).min(timing.frame_bytes);
+        let both = timing.airtime(CallSeal::OVERHEAD + call.to_bytes().len()) + timing.airtime(wanted);
+        let saving_up = duty.time_to_earn(both.saturating_sub(duty.in_hand(now)[Lane::Normal as usize]));
+        let pause = pause.max(saving_up);
+        self.pace.is_behind = oldest < now;
         let cycle = match heading.lent {
             Some(lent) => {
                 call.terms.guard = Level::at_least(guard.as_micros().div_ceil(1000) as u32);
                 lent.pace
             }
-            None => self.time_round(&mut call, if can_go_on { Duration::ZERO } else { pause }, guard, station),
+            None => self.time_round(&mut call, if is_full { saving_up } else { pause }, guard, station),
         };
         (call.terms.pace, call.terms.wait) = (Level::tenths(cycle.max(pause)), Level::tenths(now - oldest));
         self.pace.note_wait(cycle.max(pause) + (now - oldest), now);
@@ -134,9 +180,19 @@ impl Parent {
         station: &Station,
         source: &mut dyn Outbound,
     ) -> (Vec<Seat>, Vec<Claim>) {
-        let entry_bytes = if self.members.len() <= 16 { 1 } else { 2 };
+        let entry_bytes = if self.members.len() <= MANY_SEATS { 1 } else { 2 };
         let members = (0..).zip(&mut self.members);
-        members.filter_map(|(seat, member)| Some((seat, member.claim(lanes, entry_bytes, station, source)?))).unzip()
+        members
+            .filter_map(|(seat, member)| {
+                Some((seat, member.claim(lanes, (entry_bytes, self.pace.is_thrifty()), station, source)?))
+            })
+            .unzip()
+    }
+
+    /// The most bytes that so many entries spend on passing over seats, beyond what their claims allow for.
+    fn far_steps(&self, entries: usize) -> usize {
+        let seats = self.members.len();
+        seats / 128 + if seats <= MANY_SEATS { entries.min(seats / FAR_SEATS) } else { 0 }
     }
 
     /// Says how the round is timed, and when the next call will come. Returns how long after this one that is.

@@ -27,12 +27,15 @@ impl Parent {
     /// Reckons up a round that has ended. Returns when one that is going on will have.
     pub fn close_round(&mut self, station: &mut Station) -> Option<Instant> {
         if let Some(round) = self.round.take_if(|round| round.ends_at <= station.now) {
+            let pause = self.pace.for_duty;
             let heard =
-                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(station)).count();
+                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(pause, station)).count();
             if !round.seats.is_empty() && !round.is_lent {
                 station.handle_outcome(2 * heard >= round.seats.len());
             }
-            self.pace.end_round(round.ends_at);
+            let chances =
+                round.seats.iter().filter_map(|seat| self.members[usize::from(*seat)].last_chance(station.now));
+            self.pace.end_round(round.ends_at, chances.min().unwrap_or(NEVER));
         }
         self.round.as_ref().map(|round| round.ends_at)
     }

@@ -214,9 +214,14 @@ impl Member {
     fn follow(&mut self, opened: &Opened, is_in_turn: bool, station: &Station) {
         let (now, note, Some(meeting)) = (station.now, opened.note, &mut self.meeting) else { return };
         // The frame has acknowledged whatever its sender had.
+        self.may_have_crossed = !meeting.is_in_step() && (self.may_have_crossed || !is_in_turn);
         meeting.give_up_flights(now);
+        (self.has_knocked, self.last_short) = (!is_in_turn, None);
+        if !opened.has_data || opened.records.iter().any(|(lane, _)| *lane == Lane::Normal) {
+            self.unfinished_since = None;
+        }
         self.vigil.handle_answer(now);
-        (self.is_wary, self.rests_until) = (note.is_wary, now);
+        (self.is_wary, self.rests_until) = (note.is_wary, Instant::ZERO);
         let was_due = self.asked.filter(|_| !is_in_turn).map_or(now, |asked| asked.due.min(now));
         self.asked = note.need.map(|need| Asked {
             due: if need.after.is_zero() { was_due } else { now + need.after },
@@ -225,6 +230,9 @@ impl Member {
             is_lent: need.is_lent,
         });
         if is_in_turn && let Some(given) = &mut self.given {
+            if given.starts_afresh && given.frames(station) == 1 && !given.asked.is_lent {
+                meeting.forget_missed();
+            }
             // Frames that are missing from this turn will have to come again.
             let missing = meeting.missed().min(given.frames(station) - 1) as usize * station.timing.frame_bytes;
             let asked = self.asked.filter(|asked| asked.due <= now).unwrap_or(Asked {
@@ -244,9 +252,7 @@ impl Member {
             None | Some(Reply::Heard) if note.need.is_some() => Reply::Heard,
             _ => Reply::Long,
         };
-        let is_urgent = opened.records.iter().any(|(lane, _)| *lane == Lane::Urgent);
-        let rank =
-            self.owed.map_or(Rank::Normal, |owed| owed.rank).min(if is_urgent { Rank::Urgent } else { Rank::Normal });
+        let rank = self.owed.map_or(Rank::Normal, |owed| owed.rank);
         self.owed = Some(Owed { since: self.owed.map_or(now, |owed| owed.since), rank, reply });
     }
 }

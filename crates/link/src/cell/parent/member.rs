@@ -3,22 +3,28 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_hop::ditto::Ditto;
 use embermesh_hop::handshake::Agreement;
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::vigil::Vigil;
-use embermesh_hop::wire::{Answer, CertificateName, Entry, KNOCK_BYTES, Note, Rank, Seat, ShortTag, Welcome};
+use embermesh_hop::wire::{Answer, Brief, CertificateName, Entry, KNOCK_BYTES, Note, Rank, Seat, ShortTag, Welcome};
 use embermesh_trust::Certificate;
 use rand::Rng;
 
+use super::pace::LONGEST_PAUSE;
 use super::schedule::{Claim, Grant};
 use crate::{Lane, Outbound};
 
 /// So many turns in a row may be lost by chance. Before each further one, it waits for a time that doubles so often at most.
 const EAGER_TRIES: u8 = 2;
 const MOST_DOUBLINGS: u8 = 6;
+const LONGEST_REST: Duration = Duration::from_secs(60);
+/// An answer waits no longer than the first for a turn to go with. A reading that has waited for the second will miss the 30 s.
+const PUT_OFF_FOR: Duration = Duration::from_secs(35);
+const LATE_AFTER: Duration = Duration::from_secs(28);
+/// In bytes.
+const FEW_SIGNALS: usize = 9;
 /// What a welcome takes beside its answer, at most.
 const WELCOME_BYTES: usize = 9;
 
@@ -34,9 +40,19 @@ pub struct Member {
     pub asked: Option<Asked>,
     /// Its turn in the present round.
     pub given: Option<Given>,
+    /// Since when it has waited to send a record that its turns have yet to bring.
+    pub unfinished_since: Option<Instant>,
     /// Nothing goes to it before then, unless it speaks.
     pub rests_until: Instant,
     pub is_wary: bool,
+    /// See [`Outbound::is_awaited_by`].
+    awaits_data: bool,
+    /// Its last frame was not in a turn, so it waits for the answer.
+    pub has_knocked: bool,
+    /// Such a frame may have crossed an entry, so it may have heard more than it has acknowledged.
+    pub may_have_crossed: bool,
+    /// Its last entry, if that was short and nothing has come since.
+    pub last_short: Option<(ShortTag, Brief)>,
     pub last_name: ShortTag,
     pub vigil: Vigil,
     /// When its last meeting began, and how many came just before that.
@@ -90,6 +106,8 @@ pub struct Given {
     at: Instant,
     /// An acknowledgement went with it.
     was_answered: bool,
+    /// Its entry has made the child give up on its earlier frames.
+    pub starts_afresh: bool,
     pub is_heard: bool,
 }
 
@@ -115,9 +133,13 @@ impl Member {
             owed: None,
             asked: None,
             given: None,
+            unfinished_since: None,
             rests_until: Instant::ZERO,
-
             is_wary: false,
+            awaits_data: false,
+            has_knocked: false,
+            may_have_crossed: false,
+            last_short: None,
             last_name: ShortTag::default(),
             vigil: Vigil::new(station.now),
             met: None,
@@ -176,7 +198,7 @@ impl Member {
     pub fn claim(
         &mut self,
         lanes: &[Lane],
-        entry_bytes: usize,
+        (entry_bytes, is_thrifty): (usize, bool),
         station: &Station,
         source: &mut dyn Outbound,
     ) -> Option<Claim> {
@@ -186,8 +208,15 @@ impl Member {
             && self.joining.is_none()
             && let Some(meeting) = &mut self.meeting
         {
-            for &lane in lanes {
-                meeting.fill(lane, station.timing.frame_bytes, now, |out| source.pull(node, lane, out));
+            // While a short record waits for airtime, what follows it is left with the node, which merges receipts and signals.
+            let held_up = meeting.waiting(Lane::Normal) - meeting.repeats_waiting();
+            self.awaits_data = self.awaits_data && held_up > 0 || is_thrifty && source.is_awaited_by(node);
+            let is_held_up = is_thrifty && !self.awaits_data && (1..station.timing.frame_bytes / 2).contains(&held_up);
+            for &lane in lanes.iter().filter(|lane| **lane == Lane::Urgent || !is_held_up) {
+                meeting.fill(lane, station.timing.frame_bytes, now, |out| {
+                    source.pull(node, lane, out);
+                    source.is_talk(out)
+                });
             }
         }
         let [urgent, normal] = Some(self.due()).filter(|_| is_due(self))?;
@@ -195,11 +224,14 @@ impl Member {
         let mut claim = Claim {
             rank: if urgent <= now { Rank::Urgent } else { asked.map_or(Rank::Normal, |asked| asked.rank) },
             due: if urgent <= now { urgent } else { asked.map_or(normal, |asked| asked.due) },
+            turn_rank: asked.map_or(if urgent <= now { Rank::Urgent } else { Rank::Normal }, |asked| asked.rank),
+            turn_due: asked.map_or(normal.min(urgent), |asked| asked.due),
             data_due: now,
             entry_bytes,
             turn_entry_bytes: 1,
             is_owed: self.owed.is_some(),
-
+            is_awaited: false,
+            is_repeat: self.vigil.failures > 0,
             data_bytes: 0,
             data_entry_bytes: 0,
             turn_bytes: asked.map_or(0, |asked| asked.bytes),
@@ -212,12 +244,18 @@ impl Member {
             let long = 2 + PARCEL_OVERHEAD + meeting.placing_bytes(lanes);
             claim.data_due = meeting.due(Lane::Normal).min(meeting.due(Lane::Urgent)).min(now);
             claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
+            // Until it is known what it has of the data, it can have no short entry.
+            let is_needed = self.awaits_data || self.may_have_crossed && !meeting.is_settled();
+            claim.is_awaited = meeting.waiting(Lane::Urgent) > 0 || is_needed && claim.data_bytes > 0;
             let answer = match (self.short_answer(), self.owed.map(|owed| owed.reply)) {
-                (Some(ditto), _) => size_of::<ShortTag>() + usize::from(ditto.is_some_and(|it| it != Ditto::USUAL)),
+                (Some(brief), _) => brief.entry_bytes(),
                 (_, Some(Reply::Short | Reply::Long)) => long,
                 _ => 0,
             };
-            let is_ditto = self.short_answer().flatten().is_some_and(|ditto| claim.data_bytes == ditto.lane_bytes());
+            // Signals that have piled up are left for dittos, unless they are all that it is to be told.
+            let repeats = if lanes.contains(&Lane::Normal) { meeting.repeats_waiting() } else { 0 };
+            let is_ditto = self.short_answer().is_some() && claim.data_bytes == repeats;
+            claim.data_bytes -= if repeats > FEW_SIGNALS && repeats < claim.data_bytes { repeats } else { 0 };
             (claim.entry_bytes, claim.data_entry_bytes) = (entry_bytes + answer, long - answer);
             // Short datagrams pass where long ones are lost, so one that is failing is only polled.
             let is_failing = self.vigil.failures > EAGER_TRIES;
@@ -242,18 +280,26 @@ impl Member {
         let answer = match (&mut self.meeting, short) {
             _ if self.joining.is_some() => Answer::None,
             (None, _) => self.farewell.take().map_or(Answer::None, Answer::Long),
-            (Some(meeting), Some(ditto)) if grant.data_bytes == 0 => {
-                Answer::Short { tag: meeting.seal_short(ditto, now), ditto }
+            (Some(meeting), Some(brief)) if grant.data_bytes == 0 => {
+                Answer::Short(self.last_short.get_or_insert_with(|| (meeting.seal_short(brief, now), brief)).0, brief)
             }
             (Some(meeting), _) if grant.data_bytes > 0 || owed.is_some_and(|owed| owed.reply != Reply::Heard) => {
                 let cut = meeting.cut(grant.data_bytes + meeting.placing_bytes(lanes), lanes, now);
+                self.last_short = None;
                 Answer::Long(meeting.seal(cut, 0, &[], Note::default()))
             }
+            _ if grant.turn.is_some() && self.vigil.failures > 0 => Answer::Missed,
             _ => Answer::None,
         };
         if let Some(size) = grant.turn {
-            let asked = Asked { due: claim.due, rank: claim.rank, bytes: size.bytes(), is_lent: claim.is_lent };
-            self.given = Some(Given { asked, at: now, was_answered: answer != Answer::None, is_heard: false });
+            let asked =
+                Asked { due: claim.turn_due, rank: claim.turn_rank, bytes: size.bytes(), is_lent: claim.is_lent };
+            if self.asked.is_some_and(|asked| asked.due <= now) {
+                self.unfinished_since.get_or_insert(claim.turn_due);
+            }
+            let (was_answered, starts_afresh) =
+                (matches!(answer, Answer::Short(..) | Answer::Long(_)), answer != Answer::None);
+            self.given = Some(Given { asked, at: now, was_answered, starts_afresh, is_heard: false });
         }
         let welcome = self.joining.as_ref().map(|joining| {
             let answer = joining.pending.as_ref().filter(|_| grant.turn.is_some()).map(|it| it.answer.clone());
@@ -264,18 +310,26 @@ impl Member {
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
     /// Returns whether something came.
-    pub fn close_round(&mut self, station: &mut Station) -> bool {
+    pub fn close_round(&mut self, pause: Duration, station: &mut Station) -> bool {
         let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
         let bytes = given.asked.bytes + PLACING_BYTES / 2;
         let bytes = if given.asked.is_lent { bytes } else { bytes.min(station.timing.frame_bytes) };
         self.asked = Some(Asked { bytes, ..given.asked });
         self.vigil.handle_failure(given.at);
         self.back_off(station);
-        // A call with data is likelier to have been lost than its short acknowledgement.
-        let meeting = self.meeting.as_mut().filter(|_| self.vigil.failures <= EAGER_TRIES);
-        meeting.into_iter().for_each(|meeting| meeting.give_up_flights(station.now));
+        // Under a duty cycle, tries at the pace of frames would use up all that it earns.
+        let doublings = self.vigil.failures.checked_sub(EAGER_TRIES + 1).map(|doublings| doublings.min(MOST_DOUBLINGS));
+        let rest = doublings.map_or(Duration::ZERO, |doublings| (pause * (1 << doublings)).min(LONGEST_REST));
+        self.rests_until = self.rests_until.max(station.now + rest);
+        // A call with data is likelier to have been lost than its short acknowledgement. A short entry is simply repeated.
+        let is_resent = self.vigil.failures <= EAGER_TRIES && self.last_short.is_none();
+        if let Some(meeting) = self.meeting.as_mut().filter(|meeting| is_resent && meeting.has_flights()) {
+            meeting.give_up_flights(station.now);
+            self.may_have_crossed = true;
+        }
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
-            self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply: Reply::Long });
+            let reply = if self.last_short.is_some() { Reply::Short } else { Reply::Long };
+            self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply });
         }
         false
     }
@@ -285,6 +339,18 @@ impl Member {
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }
+    }
+
+    /// Whether the answer that it is owed can go with the turn that it has booked.
+    pub fn can_await_turn(&self, now: Instant) -> bool {
+        !self.has_knocked && self.joining.is_none() && self.asked.is_some_and(|asked| asked.due <= now + PUT_OFF_FOR)
+    }
+
+    /// When it must have another turn if what failed to come in its last is not to be late, unless that is so already.
+    pub fn last_chance(&self, now: Instant) -> Option<Instant> {
+        let since = self.unfinished_since.filter(|_| self.vigil.failures <= EAGER_TRIES)?;
+        let is_ready = self.asked.is_some_and(|asked| asked.due <= now);
+        (is_ready && now < since + LATE_AFTER).then_some(since + LONGEST_PAUSE)
     }
 
     /// The lane bytes that have been pulled for it.
@@ -300,9 +366,10 @@ impl Member {
         self.vigil.probe_at().max(self.rests_until)
     }
 
-    /// Whether the answer that it is owed can be short, and if so with which ditto.
-    fn short_answer(&self) -> Option<Option<Ditto>> {
+    /// What the answer that it is owed says, if that can be short.
+    fn short_answer(&self) -> Option<Brief> {
         self.owed.filter(|owed| owed.reply == Reply::Short && !self.is_wary)?;
-        self.sound_meeting()?.fits_short_entry()
+        let meeting = self.sound_meeting()?;
+        self.last_short.map(|(_, brief)| brief).or_else(|| meeting.fits_short_entry(!self.may_have_crossed))
     }
 }

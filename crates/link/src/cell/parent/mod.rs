@@ -6,6 +6,7 @@
 //! | `hear` | frames and joins |
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
 //! | `schedule` | who gets what |
+//! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
 
 mod call;
@@ -14,6 +15,7 @@ mod hear;
 mod member;
 mod pace;
 mod schedule;
+mod thrift;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -20,9 +20,11 @@ const CROWDS_LOAD: u32 = 500;
 const CALLS_PART: u32 = 20;
 /// Every child hears every call, so a large crowd is called less often even on a quick radio.
 const PAUSE_FOR_EACH: Duration = Duration::from_millis(4);
-/// With no savings left, that takes one part in this many of what a duty cycle earns. A reading still meets the 30 s.
+/// When it is frugal, that takes one part in this many of what a duty cycle earns. A reading still meets the 30 s.
 const EARNINGS_PART: f32 = 10.0;
-const LONGEST_PAUSE: Duration = Duration::from_secs(22);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(22);
+/// It pauses for that long once this share of its savings is gone. The rest is for a burst, and for turns that must be repeated.
+const FRUGAL_FROM: f32 = 0.75;
 /// An alert waits for a round to end, so none is longer than the first, unless calls are further apart anyway.
 pub const ROUND: Duration = Duration::from_secs(3);
 const LONGEST_ROUND: Duration = Duration::from_secs(6);
@@ -40,6 +42,10 @@ pub struct Pace {
     /// The longest that a claim has lately waited, and when that was.
     longest_wait: (Duration, Instant),
     gap: u32,
+    /// The pause that its duty cycle asked for at the last call.
+    pub for_duty: Duration,
+    /// The last call had no room for all claims, so others are as old as any that has failed.
+    pub is_behind: bool,
     unasked: u32,
     /// The time that frames have left unused in their turns, since the last call.
     pub slack: Duration,
@@ -53,6 +59,11 @@ impl Pace {
     /// A knock has come after so many tries, which stand for others that are still colliding.
     pub fn heard_repeat(&mut self, lost: u32) {
         self.unasked += lost.saturating_sub(1).min(3);
+    }
+
+    /// Whether a duty cycle makes the bytes of its calls dearer than the channel's time.
+    pub fn is_thrifty(&self) -> bool {
+        self.for_duty >= ROUND / 3
     }
 
     pub fn is_answering(&self, now: Instant) -> bool {
@@ -82,8 +93,19 @@ impl Pace {
         } else {
             Duration::ZERO
         };
-        let longest = duty.time_to_earn(call).mul_f32(EARNINGS_PART).min(LONGEST_PAUSE);
-        for_crowd.max(longest.mul_f32(duty.spent_share(now).powi(2)))
+        for_crowd.max(Self::pause_for_duty(crowd, duty, now, timing))
+    }
+
+    /// A pause gathers little among few children.
+    pub fn pause_for_duty(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> Duration {
+        let call = timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES);
+        let longest = duty.time_to_earn(call).mul_f32(EARNINGS_PART).min(LONGEST_PAUSE) * crowd.min(CROWD) / CROWD;
+        longest.mul_f32((duty.spent_share(now) / FRUGAL_FROM).min(1.0).powi(2))
+    }
+
+    /// Whether it has so little airtime saved that it spends that only on turns, and on what is urgent.
+    pub fn is_frugal(duty: &Duty, now: Instant) -> bool {
+        duty.spent_share(now) >= FRUGAL_FROM
     }
 
     /// While something is urgent and many are knocking, they may be doing so for the same reason, and gaps come oftener.
@@ -110,11 +132,13 @@ impl Pace {
     pub fn plan(&mut self, gap: Duration, timing: &Timing) -> Level {
         let slots = Level::at_least(steps_in(gap + timing.slot() - Duration::from_micros(1), timing.slot()));
         let gap = timing.slot() * slots.get();
-        self.after_round = [gap.min(LONGEST_GAP.max(gap / 4)), gap];
+        self.after_round = [gap.min(LONGEST_GAP), gap];
         slots
     }
 
-    pub fn end_round(&mut self, at: Instant) {
-        self.free_at = self.after_round.map(|gap| at + gap);
+    /// A turn that has failed cuts the gap short too, if its reading has its `last_chance` before then.
+    pub fn end_round(&mut self, at: Instant, last_chance: Instant) {
+        let [urgent, normal] = self.after_round.map(|gap| at + gap);
+        self.free_at = [urgent, if self.is_behind { normal } else { last_chance.clamp(urgent, normal) }];
     }
 }

@@ -10,12 +10,15 @@ use embermesh_hop::wire::{KNOCK_BYTES, Rank, Size};
 const HEAD_START: Duration = Duration::from_secs(10);
 /// What goes down a normal lane is mostly receipts, which can wait, and come in waves. It yields to newer readings.
 const DATA_YIELDS: Duration = Duration::from_secs(40);
-/// Data rides on an answer ahead of others' turns if it is no longer than this. A longer record is not cut below the second.
-const RIDER_BYTES: usize = 8;
-const LEAST_PART: usize = 48;
+/// Data rides on an answer ahead of others' turns if it is no longer than this, since the signals behind it would
+/// otherwise pile up. A longer record is not cut below the second.
+const RIDER_BYTES: usize = 32;
+pub const LEAST_PART: usize = 48;
 const ANSWERS_BEFORE_TASKS: usize = 6;
+/// In a round with urgent turns, the others take no longer than this.
+const BESIDE_URGENT: Duration = Duration::from_secs(1);
 /// A turn that only acknowledges data has room for a custody signal.
-const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
+pub const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
 /// No turn is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
 const LONGEST_TURN: Duration = Duration::from_millis(1600);
 /// A round that is held in a turn has silences of its own.
@@ -30,9 +33,13 @@ const LENT_BUSY: f64 = 0.94;
 /// All that one child has coming.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
+    /// The highest of all that, and since when that has waited.
     pub rank: Rank,
-    /// Since when it has waited for its turn, and for the data of its normal lane.
     pub due: Instant,
+    /// The same for its turn alone, since a task that waits for a sensor makes none of its readings urgent.
+    pub turn_rank: Rank,
+    pub turn_due: Instant,
+    /// Since when its data has waited.
     pub data_due: Instant,
     /// What any entry for it takes in the call, and what a turn adds to that.
     pub entry_bytes: usize,
@@ -40,11 +47,15 @@ pub struct Claim {
     /// It has spoken, and is owed an entry. It will ask again if that is lost, so data that rides there needs no turn
     /// for its acknowledgement.
     pub is_owed: bool,
+    /// It may have nothing to say until it has its data, such as a hello.
+    pub is_awaited: bool,
     /// The lane bytes that wait for it, and what carrying any adds to its entry.
     pub data_bytes: usize,
     pub data_entry_bytes: usize,
     /// The length of the frames that it has asked to send.
     pub turn_bytes: usize,
+    /// It has missed its last turn, and must be told so.
+    pub is_repeat: bool,
     /// That turn is for a round of its own, and so is given whole.
     pub is_lent: bool,
 }
@@ -61,6 +72,8 @@ pub struct Room {
     pub call_bytes: usize,
     pub round: Duration,
     pub guard: Duration,
+    /// The least turn in which a child acknowledges data.
+    pub acknowledging_turn: usize,
 }
 
 /// Returns a grant for each claim that gets an entry.
@@ -69,7 +82,10 @@ pub struct Room {
 /// waited longest. Backlogs share what is left of the round.
 pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option<Grant>> {
     let mut order = Vec::from_iter(0..claims.len());
-    order.sort_by_key(|&index| (claims[index].rank != Rank::Urgent, claims[index].place()));
+    order.sort_by_key(|&index| match claims[index] {
+        claim if claim.rank == Rank::Urgent => (false, claim.due),
+        claim => (true, claim.place()),
+    });
     let longest_lent =
         Size::at_most(timing.bytes_of_turn(LONGEST_LENT.min(room.round.saturating_sub(room.guard)))).bytes();
     let mut grants = vec![None; claims.len()];
@@ -85,16 +101,28 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     };
     let rider = |index: usize| if claims[index].data_bytes <= RIDER_BYTES { RIDER_BYTES } else { 0 };
     let owed = || order.iter().copied().filter(|&index| claims[index].is_owed);
-    urgent.iter().filter(|&&index| claims[index].turn_bytes > 0).all(|&index| raise(index, 0, first_frame(index)));
+    let mut turns = urgent.iter().filter(|&&index| claims[index].has_urgent_turn());
+    let has_room = turns.all(|&index| raise(index, 0, first_frame(index)));
     // Those who hear no answer knock again, so a run of tasks leaves room for a few.
     owed().take(ANSWERS_BEFORE_TASKS).for_each(|index| _ = raise(index, 0, 0));
-    urgent.iter().all(|&index| raise(index, usize::MAX, 0) || claims[index].data_bytes == 0);
+    let has_room = has_room & urgent.iter().all(|&index| raise(index, usize::MAX, 0) || claims[index].data_bytes == 0);
+    if !urgent.is_empty() {
+        // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
+        let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
+        room.round = room.round.min(for_others.max(timing.turn(timing.frame_bytes) + room.guard));
+    }
+    let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
+        room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
+    };
     owed().for_each(|index| _ = raise(index, rider(index), 0));
     // Nobody passes one who has to wait, or short claims would starve a long one.
-    let turns = others.iter().map(|&index| (claims[index].place(), index, 0, first_frame(index)));
-    let data = others.iter().map(|&index| (claims[index].data_due + DATA_YIELDS, index, claims[index].data_bytes, 0));
-    let mut queue =
-        Vec::from_iter(turns.chain(data).filter(|(.., data_bytes, turn_bytes)| data_bytes + turn_bytes > 0));
+    let turns = order
+        .iter()
+        .filter(|&&index| !claims[index].has_urgent_turn())
+        .map(|&index| (claims[index].place(), index, rider(index), first_frame(index)));
+    let data = others.iter().map(|&index| (claims[index].place_of_data(), index, claims[index].data_bytes, 0));
+    let turns = turns.filter(|(.., turn_bytes)| *turn_bytes > 0);
+    let mut queue = Vec::from_iter(turns.chain(data.filter(|(_, _, data_bytes, _)| *data_bytes > 0)));
     queue.sort_unstable();
     let [mut gives_turns, mut gives_data] = [true; 2];
     for (_, index, data_bytes, turn_bytes) in queue {
@@ -133,8 +161,8 @@ impl Room {
         let round = self.round + self.time_for(former, timing);
         let all_data = claim.data_bytes.min(most_data).max(former.data_bytes);
         let with = |data_bytes| {
-            let is_sure = claim.is_owed && claim.rank != Rank::Urgent && data_bytes == claim.data_bytes;
-            let bytes = if data_bytes == 0 || is_sure { turn_bytes } else { turn_bytes.max(ACKNOWLEDGING_TURN) };
+            let is_sure = claim.is_owed && !claim.is_awaited && data_bytes == claim.data_bytes;
+            let bytes = if data_bytes == 0 || is_sure { turn_bytes } else { turn_bytes.max(self.acknowledging_turn) };
             let size = if bytes % timing.frame_bytes == 0 { Size::at_most(bytes) } else { Size::at_least(bytes) };
             Grant { data_bytes, turn: (bytes > 0).then_some(size).max(former.turn) }
         };
@@ -148,7 +176,7 @@ impl Room {
             call_bytes.checked_sub(claim.bytes_for(wanted)).zip(round.checked_sub(self.time_for(wanted, timing)));
         let Some(left) = left.filter(|_| is_of_use) else { return false };
         ((self.call_bytes, self.round), *grant) = (left, Some(wanted));
-        wanted.data_bytes > 0 || all_data == 0 || wanted.turn > former.turn
+        wanted.data_bytes > 0 || all_data == 0 || turn_bytes > 0
     }
 
     fn time_for(&self, grant: Grant, timing: &Timing) -> Duration {
@@ -163,8 +191,17 @@ impl Claim {
         self.bytes_for(Grant { data_bytes: self.data_bytes, turn: has_turn.then_some(Size::at_least(0)) })
     }
 
+    pub fn has_urgent_turn(&self) -> bool {
+        self.turn_rank == Rank::Urgent && self.turn_bytes > 0
+    }
+
     fn place(&self) -> Instant {
-        if self.rank == Rank::Normal { self.due + HEAD_START } else { self.due }
+        if self.turn_rank == Rank::Normal { self.turn_due + HEAD_START } else { self.turn_due }
+    }
+
+    /// A meeting that has begun is brought into use before the next begins.
+    fn place_of_data(&self) -> Instant {
+        if self.is_awaited { Instant::ZERO } else { self.data_due + DATA_YIELDS }
     }
 
     fn bytes_for(&self, grant: Grant) -> usize {
@@ -195,18 +232,26 @@ mod tests {
         jitter: Duration::from_millis(5),
         lag: Duration::from_millis(50),
     };
-    const ROOM: Room = Room { call_bytes: 220, round: Duration::from_secs(3), guard: Duration::from_millis(6) };
+    const ROOM: Room = Room {
+        call_bytes: 220,
+        round: Duration::from_secs(3),
+        guard: Duration::from_millis(6),
+        acknowledging_turn: ACKNOWLEDGING_TURN,
+    };
 
     fn claim(rank: Rank, due_s: u64, turn_bytes: usize) -> Claim {
         Claim {
             rank,
             due: Instant::ZERO + Duration::from_secs(due_s),
+            turn_rank: rank,
+            turn_due: Instant::ZERO + Duration::from_secs(due_s),
             data_due: Instant::ZERO,
             is_lent: false,
             entry_bytes: 2,
             turn_entry_bytes: 1,
             is_owed: false,
-
+            is_awaited: false,
+            is_repeat: false,
             data_bytes: 0,
             data_entry_bytes: 12,
             turn_bytes,
@@ -225,7 +270,14 @@ mod tests {
         let mut claims = vec![claim(Rank::Normal, 100, 2000); 20];
         claims.extend([claim(Rank::OnlyCopy, 105, 60), claim(Rank::Urgent, 900, 100)]);
         let turns = turns(&claims);
-        assert_eq!((&turns[..8], &turns[20..]), (&[240, 240, 240, 240, 240, 240, 0, 0][..], &[60, 100][..]));
+        assert_eq!((&turns[..3], &turns[20..]), (&[240, 240, 0][..], &[60, 100][..]));
+    }
+
+    #[test]
+    fn the_readings_of_those_for_whom_an_order_waits_do_not_hold_it_up() {
+        let task = Claim { rank: Rank::Urgent, data_bytes: 180, is_awaited: true, ..claim(Rank::OnlyCopy, 1, 56) };
+        let grants = Vec::from_iter(schedule(&[task; 40], ROOM, &LORA).into_iter().flatten());
+        assert_eq!((grants[0].data_bytes, grants.len()), (180, 3));
     }
 
     #[test]

@@ -127,6 +127,7 @@ impl Meeting {
     pub fn report(&self, peer: NodeId, radios: &[Radio], heard_at: Instant) -> LinkReport {
         let quality = radios[self.send_radio].links.get(peer);
         LinkReport {
+            handed_until: None,
             radio: self.send_radio,
             heard_at,
             is_poor: radios[self.send_radio].cost_to(peer) > 3 * radios[self.send_radio].channel.cost(0.0),

@@ -84,7 +84,7 @@ fn a_forged_acknowledgement_frees_nothing_and_is_not_believed_again_for_an_hour(
         let answer = if guess % 16 == 15 {
             Answer::Long(dice.random::<[u8; 11]>().into())
         } else {
-            Answer::Short { tag: guess.to_le_bytes(), ditto: None }
+            Answer::Short(guess.to_le_bytes(), Default::default())
         };
         let (counter, entries) =
             (genuine.counter.wrapping_add(1).wrapping_add(guess as u8), vec![Entry { seat: 0, answer, turn: None }]);
