@@ -67,3 +67,42 @@ samples far above the floor, so they hide a jam.
 
 **One leading byte** on every frame, which an RNode always adds, lets the three kinds hear each other. It costs the other two
 about 1% of a reading's frame.
+
+## Waiting for a busy channel
+
+The first drivers sent as soon as the channel was clear, on the guess that the link does all the waiting. It does not. It is
+tuned for the simulator's modem, which pauses for up to 16 ms after a busy channel, so those who had waited all started together.
+
+- The SX1262's driver now pauses at random. On seed 1 of `experiments/modem_valley.py`, the airtime fell from 540 s to 362 s, and
+  the median wait after the faults from 101 s to 23 s. Seed 2 then gave 422 s and 47 s.
+- MeshCore's persistence would also delay frames on a clear channel, which spoils turns. So the driver asks whether the channel is
+  busy right behind each frame, and lowers the persistence only then. **No gain was measured:** 408 s before, and 421 and 383 s after.
+  The stand-in became harsher in the same step, since it now takes four symbols to notice a preamble, so the two cannot be told apart.
+
+## The valleys
+
+[The figures](../docs/figures.md#drivers-on-stand-ins) have the runs. Nothing was lost or repeated in any that finished, and no
+frame stayed in a modem for more than 5.8 s and was then sent.
+
+The long waits are mostly the link's. In `sim`, the same grid with the same presets and only the jam gave readings a p99 of 61 to
+131 s by contention, and 90 to 286 s by rounds, over two seeds. With an RNode's timing, rounds gave about 520 s. Telling the link of
+30 ms of jitter in place of the SX1262's 5 did not help on real processes: the worst wait went from 405 s to 357 s.
+At `lora-sf7-500` and a reading every 90 s, RNodes with rounds delivered everything, but took up to 607 s.
+
+The first valley on `fsk-50` had not settled after six minutes, and was stopped. The stand-in shared Python's lock with the test, so
+each of a chip's answers could take 5 ms, which is a whole frame. With a shorter switching interval and fewer system calls in the
+stand-in, the same test took 48 s. While the stand-in lagged, nodes also warned of a neighbour from another fleet. The likely cause is a
+frame that was overwritten in the chip's buffer before it was read, which was not confirmed.
+
+CI's valley on MeshCore passed three times with rounds at `lora-sf7-500`, in 141 to 277 s. It now uses contention at
+`lora-sf6-500`, which takes about a minute.
+
+## ARM
+
+rustup could fetch no target, and conda-forge had no standard library for Rust 1.95 on ARM. So `packaging/cross` builds one from
+source when none is installed, and only that way was tried. Each package took about 27 minutes of one core. For 32 bits, RaptorQ
+needed its vector code turned off, and the runner assumed that a resource limit has 64 bits.
+
+Both packages' binaries talk with an x86 node under QEMU 7.2, and open its stores. QEMU lacks the `termios2` calls, so serial ports
+could not be tried there. The SX1262's driver was not tried on ARM either. `sim` has another digest on armhf than on x86, though
+those two builds were of different commits.
