@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::floor::{Floor, Ticket};
 use crate::handshake::Own;
+use crate::lane::Lane;
 use crate::seal::CallSeal;
 use crate::timing::{LAG, Timing, steps_in};
 use crate::wire::{CALL, Handle, Hold, JOIN};
@@ -16,6 +17,11 @@ const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
+/// A sensor under strain rests for up to so many times as long as it has had the floor. What is urgent may run up this much.
+const MOST_REST: u32 = 24;
+const URGENT_CREDIT: Duration = Duration::from_secs(4);
+/// The window of a first urgent try lasts no longer than this in real time.
+pub const URGENT_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct Station {
     pub own: Own,
@@ -29,6 +35,9 @@ pub struct Station {
     pub now: Instant,
     /// The least window, in slots, of whatever it begins by itself. See [`Self::handle_outcome`].
     pub strain: u32,
+    rested_at: Instant,
+    /// When it last heard that the cells around it need the air. It gives way to them for a while.
+    pub crowded_at: Option<Instant>,
     /// When it last heard a cell in which it has no part.
     pub rival_heard_at: Option<Instant>,
     /// When its last datagram will have left.
@@ -53,6 +62,8 @@ impl Station {
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
             strain: 0,
+            rested_at: now,
+            crowded_at: None,
             sending_until: now,
             may_sleep: false,
             listens_since: now,
@@ -107,6 +118,19 @@ impl Station {
         self.sending_until = self.now + airtime;
         self.floor.reserve(self.now, self.now + airtime + follows);
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
+    }
+
+    /// It has taken so much open time. A window alone would not slow it enough, since a call can take ten slots and its round fifty.
+    pub fn rest_after(&mut self, time: Duration) {
+        if self.role == Role::Sensor && self.crowded_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) {
+            self.rested_at = self.rested_at.max(self.now) + time * (self.strain / 2).min(MOST_REST);
+        }
+    }
+
+    /// When it may next begin something for a lane in open time.
+    pub fn rested_at(&self, lane: Lane) -> Instant {
+        let credit = if lane == Lane::Urgent { URGENT_CREDIT } else { Duration::ZERO };
+        Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(credit)
     }
 
     pub fn hold_for(&self, span: Duration) -> Hold {

@@ -40,7 +40,8 @@ impl Child {
         let turn = self.turn.as_mut().filter(|turn| turn.at <= station.now && !turn.is_begun && turn.may_lend)?;
         let most = if core::mem::replace(&mut turn.is_lent, true) { turn.bytes } else { turn.bytes * 2 / 3 };
         turn.may_lend = false;
-        let waiting: usize = Lane::ALL.into_iter().map(|lane| meeting.waiting(lane) + meeting.in_flight(lane)).sum();
+        let lanes = &Lane::ALL[..if self.promised.is_some_and(|(_, rank)| rank == Rank::Urgent) { 1 } else { 2 }];
+        let waiting: usize = lanes.iter().map(|&lane| meeting.waiting(lane) + meeting.in_flight(lane)).sum();
         let own = KNOCK_BYTES + PLACING_BYTES / 2 + waiting.min(most);
         (turn.at + timing.turn(turn.bytes) - station.now).checked_sub(timing.turn(own))
     }
@@ -56,6 +57,12 @@ impl Child {
 
     pub(super) fn with_wish(&self, own: Option<Need>, station: &Station) -> Option<Need> {
         let Some(wish) = self.wish else { return own };
+        // A turn that goes ahead of others is for nothing but what is urgent.
+        let is_urgent = wish.rank == Rank::Urgent && wish.at <= station.now;
+        let own = match own {
+            Some(own) if own.rank == Rank::Urgent && !is_urgent => return Some(own),
+            own => own.filter(|own| own.rank == Rank::Urgent || !is_urgent),
+        };
         let own_after = own
             .map(|own| if own.after.is_zero() || own.rank == Rank::Urgent { own.after } else { own.after + GATHERING });
         let after = own_after.into_iter().fold(wish.at - station.now, Duration::min);

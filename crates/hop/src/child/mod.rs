@@ -27,6 +27,7 @@ use embermesh_bundle::{Instant, Role};
 pub use self::borrow::{GATHERING, Wish};
 use self::forecast::Forecast;
 use self::unasked::Asking;
+pub use self::unasked::HELD_FROM;
 use crate::handshake::{Dialect, Known, Offer, Party};
 use crate::lane::Lane;
 use crate::meeting::Meeting;
@@ -183,6 +184,11 @@ impl Child {
         }
     }
 
+    /// The bytes of the normal lane that wait for a turn.
+    pub fn backlog(&self) -> usize {
+        self.meeting.as_ref().map_or(0, |meeting| meeting.waiting(Lane::Normal))
+    }
+
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.
     pub fn wake(&mut self, lane: Lane, by: Instant) {
         self.meeting.iter_mut().for_each(|meeting| meeting.wake(lane, by));
@@ -201,14 +207,15 @@ impl Child {
         }
     }
 
-    /// Records are pulled as they come, until a frame's worth waits. Two readings that are pulled together take half as
+    /// Records are pulled as they come, until a turn's worth waits. Two readings that are pulled together take half as
     /// much again as they would apart, so a late turn would make the next later. Nor is a wake that is for nothing a beat.
     fn pull_what_is_due(&mut self, station: &Station, host: &mut impl Host) {
         let (now, Some(meeting)) = (station.now, &mut self.meeting) else { return };
+        let frames = if station.role == Role::Sensor && !self.parents_role.is_carrier() { 4 } else { 1 };
         let before = meeting.waiting(Lane::Normal);
         for lane in Lane::ALL {
             if meeting.due(lane) <= now {
-                meeting.fill(lane, station.timing.frame_bytes, now, |out| host.pull(lane, out));
+                meeting.fill(lane, frames * station.timing.frame_bytes, now, |out| host.pull(lane, out));
             }
         }
         // What its own round brings is part of its wish.

@@ -2,6 +2,8 @@
 
 use core::time::Duration;
 
+use embermesh_bundle::Role;
+
 use super::{Child, Host};
 use crate::station::Station;
 use crate::wire::{FRAME_OVERHEAD, KNOCK_BYTES, Need, Rank, Size};
@@ -12,13 +14,15 @@ const LONGEST_LULL: Duration = Duration::from_secs(60);
 /// An urgent record that is this long is likely to be a task. Its receipt is about as long, and follows about so soon.
 pub const RECEIPT_BYTES: usize = 126;
 const RECEIPT_WITHIN: Duration = Duration::from_millis(250);
+/// A few bytes that are left over would cost a relay another round.
+const SLACK_AT_A_RELAY: usize = 6;
 /// The most that a frame's note takes.
 pub const NOTE_BYTES: usize = 3;
 
 impl Child {
     /// The parent tells only its longest wait. If all booked for that, one claim that is stuck would fill the rounds with slack.
     pub(super) fn expected_wait(&self) -> Duration {
-        self.terms.wait().min(self.waited * 5 / 4)
+        (self.terms.wait() + self.terms.pace()).min(self.waited * 5 / 4)
     }
 
     /// The turn that it will need next, if nothing waits now.
@@ -26,6 +30,7 @@ impl Child {
         let now = station.now;
         let need = |after, bytes: usize| {
             let need = Need { rank: Rank::Normal, size: Size::at_least(0), after, is_lent: false };
+            let bytes = bytes + if self.parents_role == Role::Sensor && bytes > 0 { SLACK_AT_A_RELAY } else { 0 };
             Need { size: Size::at_least((FRAME_OVERHEAD + need.bytes() + bytes).max(KNOCK_BYTES)), ..need }
         };
         if core::mem::take(&mut self.owes_receipt) && self.terms.books {

@@ -5,12 +5,12 @@
 
 use core::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, Role};
 
 use super::{Child, Host, Step};
 use crate::floor::Ticket;
 use crate::lane::Lane;
-use crate::station::Station;
+use crate::station::{Station, URGENT_WITHIN};
 use crate::timing::{NEVER, SYNC, steps_in};
 use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
 
@@ -27,6 +27,12 @@ const WIDEST_FOR_A_JOIN: u32 = 2048;
 /// A window below this is tripled at each failure, and any other is doubled.
 const NARROW: u32 = 16;
 const MOST_REPEATS: u8 = 3;
+/// A parent that announces such a wait is holding readings back, and is sent none unasked.
+pub const HELD_FROM: Duration = Duration::from_secs(3);
+/// A relay may gather its claims for a minute, but asks for a turn at once for an urgent one. That is answered within the first
+/// time, and served within the second.
+const URGENT_ANSWER: Duration = Duration::from_secs(4);
+const URGENT_TURN: Duration = Duration::from_secs(12);
 
 pub struct Asking {
     ticket: Option<(Ticket, Rank)>,
@@ -84,7 +90,11 @@ impl Child {
             host.affords_at(rank.lane(), (timing.airtime(KNOCK_BYTES) + frame.unwrap_or_default()).min(timing.frame()))
         };
         let listens_at = |rank: Rank| self.vigil.listens_at[rank.lane() as usize].max(now);
-        let reasons = self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)), rank));
+        // A hub's gaps are for its children alone, and its calls drain the mesh.
+        let is_at_relay = self.parents_role == Role::Sensor;
+        let rested_at = |rank: Rank| if is_at_relay { station.rested_at(rank.lane()) } else { Instant::ZERO };
+        let reasons =
+            self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(rested_at(rank)), rank));
         let heard = reasons.map(|(at, rank)| (at.max(listens_at(rank)), rank));
         let (at, rank) = heard.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
         if now < at {
@@ -107,6 +117,7 @@ impl Child {
             return Step::WaitUntil(NEVER);
         };
         self.asking.asked = Some((now + timing.airtime(datagram.len()) + timing.guard(), need));
+        is_at_relay.then(|| station.rest_after(timing.airtime(datagram.len())));
         Step::Sent(datagram)
     }
 
@@ -125,6 +136,7 @@ impl Child {
         let bytes: usize = Lane::ALL.into_iter().map(|lane| meeting.waiting(lane) + meeting.in_flight(lane)).sum();
         // A crowd's open slots hold only knocks, and on a faint link only those may pass.
         !self.terms.books
+            && (self.terms.wait() < HELD_FROM || meeting.waiting(Lane::Normal) + meeting.in_flight(Lane::Normal) == 0)
             && self.vigil.failures <= MOST_REPEATS
             && station.timing.airtime(KNOCK_BYTES + bytes) <= 3 * station.timing.airtime(KNOCK_BYTES)
     }
@@ -148,7 +160,11 @@ impl Child {
         let call = station.timing.longest_call() + SYNC;
         // The parent may be waiting for a round that this child has heard of, but not for one after another.
         let behind = if self.terms.is_behind { self.terms.wait() + self.terms.pace() } else { Duration::ZERO };
-        (left_at + self.terms.pace() + behind).max(station.floor.free_at().min(left_at + 16 * call)) + call
+        let is_urgent = self.asking.asked.is_some_and(|(_, turn)| turn.is_some_and(|(_, rank)| rank == Rank::Urgent))
+            || self.meeting.as_ref().is_some_and(|it| it.in_flight(Lane::Urgent) > 0);
+        let is_prompt = is_urgent && self.parents_role == Role::Sensor;
+        let wait = if is_prompt { self.terms.pace().min(URGENT_ANSWER) } else { self.terms.pace() + behind };
+        (left_at + wait).max(station.floor.free_at().min(left_at + 16 * call)) + call
     }
 
     /// When the answer to a datagram that had no turn is overdue.
@@ -178,6 +194,9 @@ impl Child {
                 Rank::Urgent => promised == Rank::Urgent,
                 _ => from <= due.max(self.sent_at) + BOOKED_WITHIN,
             };
+            let most =
+                if rank == Rank::Urgent && self.parents_role == Role::Sensor { URGENT_TURN } else { Duration::MAX };
+            let overdue_at = |from: Instant| overdue_at(from).min(from.max(self.sent_at) + most);
             (self.promised.filter(covers).map_or(due, |(from, _)| overdue_at(from.max(due))), rank)
         });
         // A parent that is short of airtime answers with the next turn.
@@ -214,6 +233,11 @@ impl Child {
             // Each gap that it skips costs it a round. Two failures may be losses, and more are likely a crowd.
             let doublings = (2 * u32::from(self.vigil.failures.min(9))).saturating_sub(3);
             return (soon.min(self.terms.gap.get()) << doublings).min(NARROW + crowd / 3).max(station.strain / 4);
+        }
+        if rank == Rank::Urgent && !self.terms.books && self.joining.is_none() {
+            // Where others take most of the floor, a few slots last for seconds.
+            let within = URGENT_WITHIN * (1 + u32::from(self.vigil.failures) / 3);
+            return grown.max(waited).min(station.floor.slots_within(within, now).max(LEAST_WINDOW - 1));
         }
         let strain = if rank == Rank::Urgent { station.strain / 4 } else { station.strain };
         grown.min(widest).max(strain).min(longest.max(NARROW)).max(least.min(first)).max(waited).max(unhurried)

@@ -9,8 +9,12 @@ use embermesh_trust::Certificate;
 
 use super::Cell;
 use super::parent::ROUND;
+use crate::ip::FEW;
 use crate::wire::CAST;
 use crate::{Event, Lane};
+
+/// In thousandths of the time. Cells that cannot all hear each other lose most of what they send beyond this load.
+const FULL: u32 = 600;
 
 impl Cell {
     /// Takes any bytes at all.
@@ -37,6 +41,7 @@ impl Cell {
         else {
             self.speaker = self.sleepers.with_handle(head.from);
             self.hear_sign_of_life(head.from);
+            head.is_in_turn.then(|| self.neighbours.hear_turn(head.to, &self.station));
             return self.overhear(head.to, head.hold);
         };
         let peer = arrival.from;
@@ -80,7 +85,12 @@ impl Cell {
         let (now, me, node) = (self.station.now, self.station.own.party, join.from.node);
         self.speaker = Some(node);
         if join.to != me.node {
-            self.overhear(self.station.handle_of(join.to), join.hold);
+            let to = self.station.handle_of(join.to);
+            if self.identity.credentials.known(join.to).is_some_and(|it| matches!(it.role, Role::Post | Role::Truck)) {
+                self.neighbours.sought = Some((to, now));
+            }
+            join.is_in_turn.then(|| self.neighbours.hear_turn(to, &self.station));
+            self.overhear(to, join.hold);
             return None;
         }
         self.neighbours.admit(me, (join.from, join.role), from, self.assumed_interval(), now)?;
@@ -107,6 +117,10 @@ impl Cell {
         if !self.is_above(self.station.handle_of(node)) {
             self.keep_out_of_round(call);
         }
+        // Lent rounds cannot give way. Any other parent that takes bookings says when its next call will come.
+        let is_lent = call.terms.books && call.terms.gap.get() == 0 && call.entries.iter().any(|it| it.turn.is_some());
+        let is_full = self.neighbours.all.len() > FEW as usize && self.station.floor.load(now) > FULL;
+        self.station.crowded_at = (is_lent || is_full).then_some(now).or(self.station.crowded_at);
         if !call.entries.is_empty() && !self.children.contains_key(&node) {
             self.station.rival_heard_at = Some(now);
         }

@@ -61,6 +61,9 @@ impl Cell {
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
         let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender());
+        let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
+        let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
+        self.parent.follow_backlog(backlog, &self.station.timing);
         if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
             return Some(call);
         }
@@ -71,7 +74,10 @@ impl Cell {
             }
             let host = &mut Around { parent, source, duty, neighbours: &self.neighbours, identity: &self.identity };
             match child.poll(&mut self.station, host) {
-                Step::Sent(datagram) => return Some(datagram),
+                Step::Sent(datagram) => {
+                    self.neighbours.is_nearer(parent, self.depth).then(|| self.parent.handle_passed_on(datagram.len()));
+                    return Some(datagram);
+                }
                 Step::WaitUntil(at) => deadline = deadline.min(at),
             }
         }
@@ -111,8 +117,7 @@ impl Cell {
     /// How long the normal lane to a peer waits for a ride. While the way to a post has a queue, what goes sideways or
     /// back is mostly second copies of what is in that queue, and would only lengthen it.
     pub(super) fn yields_for(&self, peer: NodeId) -> Duration {
-        let is_nearer = |node: &NodeId| self.neighbours.all.get(node).is_some_and(|it| it.depth < self.depth);
-
+        let is_nearer = |node: &NodeId| self.neighbours.is_nearer(*node, self.depth);
         let uplinks =
             self.children.iter().filter(|(node, child)| is_nearer(node) && self.is_calling(child) && !is_nearer(&peer));
         let gathering = if self.lender().is_some() { GATHERING } else { Duration::ZERO };

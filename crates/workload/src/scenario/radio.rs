@@ -43,7 +43,10 @@ impl RadioSpec {
                 .rate_bps
                 .or(self.preset.map(|it| it.rate_bps().into()))
                 .ok_or_else(|| missing("rate_bps"))?,
-            delay_ms: self.delay_ms.or(waveform.map(|it| it.delay().as_millis() as f64)).ok_or_else(|| missing("delay_ms"))?,
+            delay_ms: self
+                .delay_ms
+                .or(waveform.map(|it| it.delay().as_millis() as f64))
+                .ok_or_else(|| missing("delay_ms"))?,
             mtu: self.mtu.or(is_modem.then_some(Waveform::USUAL_MTU)).ok_or_else(|| missing("mtu"))?,
             shared: self.shared.unwrap_or(is_modem),
             overhead_us: self.overhead_us.or(waveform.map(|it| it.overhead().as_micros() as f64)).unwrap_or(0.0),

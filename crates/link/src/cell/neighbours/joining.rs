@@ -33,12 +33,13 @@ impl Cell {
         let of_use = || self.neighbours.all.values().filter(|it| it.is_fresh(now) && self.has_use_for(it, depth));
         // A meeting costs air for ever after, since each piece of news crosses it. So with a route, one that brings no better route
         // is made only for a second disk, or for another destination. On a busy channel even those would hold up the others.
-        let is_contended = self.station.floor.was_contended(now);
+        // So would an island that formed just before its route came, and its copies would then drown the joins of those who bring that.
+        let is_untimely =
+            self.station.floor.was_contended(now) || depth == CUT_OFF && now < self.neighbours.expects_route_until;
         let is_content = depth != CUT_OFF && !source.lacks_second_disk();
         let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
-        let can_wait = |it: &Neighbour| {
-            (is_contended || is_needless(it)) && it.depth_offered() >= depth && it.role == Role::Sensor
-        };
+        let can_wait =
+            |it: &Neighbour| (is_untimely || is_needless(it)) && it.depth_offered() >= depth && it.role == Role::Sensor;
         let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
         // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };

@@ -19,7 +19,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::handshake::{Known, Party};
 use embermesh_hop::station::Station;
-use embermesh_hop::wire::{CUT_OFF, Call, Depth, Terms};
+use embermesh_hop::wire::{CUT_OFF, Call, Depth, Handle, Terms};
 use embermesh_trust::Certificate;
 
 use self::price::Reception;
@@ -32,6 +32,8 @@ use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 const REPEATS_WITHIN: Duration = Duration::from_secs(3);
 /// The news that a route is lost goes round within this time and so many frames.
 const NEWS_WITHIN: (Duration, u32) = (Duration::from_secs(5), 40);
+/// In frames, from when a neighbour joins a hub.
+const ROUTE_WITHIN: u32 = 160;
 
 pub struct Neighbour {
     pub party: Party,
@@ -81,6 +83,9 @@ pub struct Neighbours {
     pub has_changed: bool,
     /// The depth of the last route that was lost, and until when only a lesser one is believed.
     lost: (Depth, Instant),
+    /// The post or truck that a neighbour was last heard to join, and when.
+    pub sought: Option<(Handle, Instant)>,
+    expects_route_until: Instant,
 }
 
 impl Neighbours {
@@ -182,6 +187,17 @@ impl Neighbours {
     pub fn doubt_routes(&mut self, former: Depth, station: &Station) {
         self.all.values_mut().filter(|it| it.role == Role::Sensor).for_each(|it| it.depth = CUT_OFF);
         self.lost = (former, station.now + NEWS_WITHIN.0 + station.timing.frame() * NEWS_WITHIN.1);
+    }
+
+    pub fn is_nearer(&self, node: NodeId, depth: Depth) -> bool {
+        self.all.get(&node).is_some_and(|it| it.depth < depth)
+    }
+
+    /// A datagram has been overheard that was sent in a turn. If it was to a hub that is being joined, routes are about to spread.
+    pub fn hear_turn(&mut self, parent: Handle, station: &Station) {
+        if let Some((_, at)) = self.sought.filter(|(hub, _)| *hub == parent) {
+            self.expects_route_until = at + station.timing.frame() * ROUTE_WITHIN;
+        }
     }
 
     pub fn is_better_elsewhere(&self, node: NodeId) -> bool {

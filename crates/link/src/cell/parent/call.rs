@@ -7,7 +7,7 @@ use embermesh_hop::child::Step;
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{LAG, PAUSE, SYNC, steps_in};
-use embermesh_hop::wire::{Answer, Beacon, Call, Depth, FAR_SEATS, Level, Rank, Seat, Terms};
+use embermesh_hop::wire::{Answer, Beacon, Call, Depth, FAR_SEATS, Level, PLAIN_CALL_BYTES, Rank, Seat, Terms};
 
 use super::due::LEAST_CALL_BYTES;
 use super::pace::{CROWD, Pace};
@@ -112,6 +112,7 @@ impl Parent {
             round: self.pace.longest_round(is_urgent, pause, guard, &timing),
             guard,
             acknowledging_turn: ACKNOWLEDGING_TURN,
+            byte: None,
         };
         if self.pace.is_thrifty() && heading.lent.is_none() {
             let is_alone = station.rival_heard_at.is_none_or(|at| at + RIVALS_REMEMBERED < now);
@@ -121,10 +122,7 @@ impl Parent {
         if let Some(lent) = heading.lent {
             let time = lent.time.checked_sub(timing.airtime(fixed) + timing.guard() + PAUSE);
             let Some(time) = time else { return Step::WaitUntil(now) };
-            // The call takes what its claims need of that time, and their turns the rest.
-            let wanted = claims.iter().map(Claim::call_bytes).sum();
-            room.call_bytes = room.call_bytes.min(wanted).min(steps_in(time, timing.byte) as usize);
-            room.round = time.saturating_sub(timing.byte * room.call_bytes as u32 + LAG + SYNC - PAUSE);
+            (room.round, room.byte) = (time.saturating_sub(LAG + SYNC - PAUSE), Some(timing.byte));
         }
         let (mut oldest, mut is_full) = (now, false);
         for ((&seat, &claim), grant) in seats.iter().zip(&claims).zip(schedule(&claims, room, &timing)) {
@@ -168,8 +166,9 @@ impl Parent {
             }
             None => self.time_round(&mut call, if is_full { saving_up } else { pause }, guard, station),
         };
-        (call.terms.pace, call.terms.wait) = (Level::tenths(cycle.max(pause)), Level::tenths(now - oldest));
-        self.pace.note_wait(cycle.max(pause) + (now - oldest), now);
+        let wait = (now - oldest).max(self.held_for(now));
+        (call.terms.pace, call.terms.wait) = (Level::tenths(cycle.max(pause)), Level::tenths(wait));
+        self.pace.note_wait(cycle.max(pause) + wait, now);
 
         Step::Sent(self.send(&call, heading.lent.is_some(), station))
     }
@@ -232,6 +231,9 @@ impl Parent {
             timing.guard() + if is_lent { LAG } else { timing.lag } + call.round(&timing)
         };
         station.send(datagram.len(), follows);
+        if !is_lent && (!seats.is_empty() || datagram.len() > LEAST_CALL_BYTES + PLAIN_CALL_BYTES) {
+            station.rest_after(timing.airtime(datagram.len()) + follows);
+        }
         self.round =
             Some(Round { ends_at: now + timing.airtime(datagram.len()) + follows, is_timed: false, is_lent, seats });
         (self.counter, self.shows_certificate) = (call.counter, self.shows_certificate && call.certificate.is_none());

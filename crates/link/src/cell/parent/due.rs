@@ -6,7 +6,7 @@ use embermesh_bundle::{Instant, Role};
 use embermesh_hop::child::{GATHERING, Wish};
 use embermesh_hop::handshake::HANDSHAKE_BYTES;
 use embermesh_hop::meeting::PARCEL_OVERHEAD;
-use embermesh_hop::station::Station;
+use embermesh_hop::station::{Station, URGENT_WITHIN};
 use embermesh_hop::timing::{LAG, NEVER, SYNC};
 use embermesh_hop::wire::{CERTIFICATE_BYTES, FRAME_OVERHEAD, KNOCK_BYTES, PLAIN_CALL_BYTES, Rank, Terms};
 
@@ -47,7 +47,9 @@ impl Parent {
             return ends_at;
         }
         let allowed = duty.allowed(station.timing.airtime(LEAST_CALL_BYTES));
-        let gate = |lane: usize| allowed[lane].max(self.pace.free_at[lane]).max(self.pace.synced_at);
+        let rested_at = Lane::ALL.map(|lane| station.rested_at(lane));
+        let gate =
+            |lane: usize| allowed[lane].max(rested_at[lane]).max(self.pace.free_at[lane]).max(self.pace.synced_at);
         let [urgent, normal] = self.due();
         let work_at = urgent.max(gate(Lane::Urgent as usize)).min(normal.max(gate(Lane::Normal as usize)));
         let at = work_at.min(beacon_at.max(gate(Lane::Normal as usize)));
@@ -56,6 +58,7 @@ impl Parent {
             return at;
         }
         let is_for_work = work_at <= now;
+        let lane = is_for_work.then_some(if urgent.max(gate(0)) <= now { Lane::Urgent } else { Lane::Normal });
         // An answer at once has had room left for it.
         let is_free = if !Pace::is_crowd(self.crowd(), station) {
             !station.floor.is_held(now)
@@ -68,12 +71,16 @@ impl Parent {
         let has_waited = now < station.floor.free_at();
         let window = match station.role {
             _ if !is_for_work => window.max(station.strain),
+            Role::Sensor if lane == Some(Lane::Urgent) => {
+                let window = (station.strain / 4).max(WINDOW * u32::from(has_waited));
+                window.min(station.floor.slots_within(URGENT_WITHIN, now).max(2))
+            }
             Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
             _ => station.strain / 16,
         };
-        let mut ticket = self.ticket.filter(|(_, was_for_work)| *was_for_work == is_for_work).map(|(ticket, _)| ticket);
+        let mut ticket = self.ticket.filter(|(_, drawn_for)| *drawn_for == lane).map(|(ticket, _)| ticket);
         let at = station.contend(&mut ticket, window);
-        self.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, is_for_work));
+        self.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, lane));
         if is_for_work { at } else { at.min(work_at) }
     }
 
@@ -107,9 +114,10 @@ impl Parent {
         let mut call_bytes =
             PLAIN_CALL_BYTES + Terms::BYTES + 2 + if self.shows_certificate { CERTIFICATE_BYTES } else { 0 };
         call_bytes += if beacon_at <= by { KNOCK_BYTES } else { 0 };
-        for member in self.members.iter().filter(|member| member.due().iter().any(|due| *due <= by)) {
+        let lanes = if wish.rank == Rank::Urgent { 1 } else { 2 };
+        for member in self.members.iter().filter(|member| member.due()[..lanes].iter().any(|due| *due <= by)) {
             let (asked, data) =
-                (member.asked.filter(|asked| asked.due <= by).map_or(0, |asked| asked.bytes), member.data_bytes());
+                (member.turn().filter(|asked| asked.due <= by).map_or(0, |asked| asked.bytes), member.data_bytes());
             let turn = if data > PARCEL_OVERHEAD { asked.max(2 * KNOCK_BYTES) } else { asked };
             wish.time +=
                 if turn > 0 { timing.turn(turn.min(2 * timing.frame_bytes)) + timing.guard() } else { Duration::ZERO };

@@ -49,6 +49,7 @@ impl Parent {
             let is_first_try = member.vigil.failures == 0;
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
+            self.intake.handle_taken(frame.len());
             if head.is_in_turn && arrival.is_late {
                 station.handle_late_answer();
             } else if let Some(round) = self.round.as_ref().filter(|round| !round.is_timed && !round.is_lent)

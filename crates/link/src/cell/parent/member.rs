@@ -53,6 +53,8 @@ pub struct Member {
     pub may_have_crossed: bool,
     /// Its last entry, if that was short and nothing has come since.
     pub last_short: Option<(ShortTag, Brief)>,
+    /// It gets no turn for its normal lane. See [`intake`](super::intake).
+    pub is_held: bool,
     pub last_name: ShortTag,
     pub vigil: Vigil,
     /// When its last meeting began, and how many came just before that.
@@ -140,6 +142,7 @@ impl Member {
             has_knocked: false,
             may_have_crossed: false,
             last_short: None,
+            is_held: false,
             last_name: ShortTag::default(),
             vigil: Vigil::new(station.now),
             met: None,
@@ -161,7 +164,7 @@ impl Member {
         let owed = self.owed.map(|owed| (owed.since, owed.rank));
         // A sleeper listens for the turn that it has asked for.
         let from = self.rests_until.max(if self.is_listening() { Instant::ZERO } else { listens_at[0] });
-        for (at, rank) in owed.into_iter().chain(self.asked.map(|asked| (asked.due.max(from), asked.rank))) {
+        for (at, rank) in owed.into_iter().chain(self.turn().map(|asked| (asked.due.max(from), asked.rank))) {
             due[rank.lane() as usize] = due[rank.lane() as usize].min(at);
         }
         due
@@ -182,6 +185,11 @@ impl Member {
 
     pub fn frame_limit(&self) -> Option<usize> {
         self.meeting.as_ref()?.frame_limit()
+    }
+
+    /// The turn that it has asked for, unless that is held back.
+    pub fn turn(&self) -> Option<Asked> {
+        self.asked.filter(|asked| !self.is_held || asked.rank == Rank::Urgent || self.joining.is_some())
     }
 
     fn is_listening(&self) -> bool {
@@ -220,7 +228,7 @@ impl Member {
             }
         }
         let [urgent, normal] = Some(self.due()).filter(|_| is_due(self))?;
-        let asked = self.asked.filter(|asked| asked.due.max(self.rests_until) <= now);
+        let asked = self.turn().filter(|asked| asked.due.max(self.rests_until) <= now);
         let mut claim = Claim {
             rank: if urgent <= now { Rank::Urgent } else { asked.map_or(Rank::Normal, |asked| asked.rank) },
             due: if urgent <= now { urgent } else { asked.map_or(normal, |asked| asked.due) },
@@ -336,6 +344,8 @@ impl Member {
 
     pub fn back_off(&mut self, station: &mut Station) {
         if let Some(doublings) = self.vigil.failures.checked_sub(EAGER_TRIES) {
+            let doublings =
+                if self.asked.is_some_and(|it| it.rank == Rank::Urgent) { doublings / 2 } else { doublings };
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }

@@ -5,6 +5,7 @@
 //! | `member` | one child, and what it has coming |
 //! | `hear` | frames and joins |
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
+//! | `intake` | holding turns back while this node has a backlog |
 //! | `schedule` | who gets what |
 //! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
@@ -12,6 +13,7 @@
 mod call;
 mod due;
 mod hear;
+mod intake;
 mod member;
 mod pace;
 mod schedule;
@@ -27,6 +29,7 @@ use embermesh_hop::vigil::Vigil;
 use embermesh_hop::wire::{Handle, Note, Rank, Seat, ShortTag};
 
 pub use self::call::{Heading, Lent};
+use self::intake::Intake;
 use self::member::{Member, Owed, Reply};
 use self::pace::Pace;
 pub use self::pace::ROUND;
@@ -44,11 +47,12 @@ pub struct Parent {
     counter: u8,
     round: Option<Round>,
     pace: Pace,
-    /// With whether it was drawn for more than a beacon.
-    ticket: Option<(Ticket, bool)>,
+    /// With the lane that it was drawn for, unless that was for a beacon.
+    ticket: Option<(Ticket, Option<Lane>)>,
     /// Somebody who is joining lacks its certificate.
     shows_certificate: bool,
     disowned: Disowned,
+    intake: Intake,
 }
 
 struct Round {

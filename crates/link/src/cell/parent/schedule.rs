@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
-use embermesh_hop::timing::Timing;
+use embermesh_hop::timing::{Timing, steps_in};
 use embermesh_hop::wire::{KNOCK_BYTES, Rank, Size};
 
 /// An only copy goes ahead of what has waited up to this much longer. So a sensor's own backlog starves no relay.
@@ -74,6 +74,8 @@ pub struct Room {
     pub guard: Duration,
     /// The least turn in which a child acknowledges data.
     pub acknowledging_turn: usize,
+    /// What each byte of the call takes from the round, if both have to fit in a lent turn.
+    pub byte: Option<Duration>,
 }
 
 /// Returns a grant for each claim that gets an entry.
@@ -158,7 +160,9 @@ impl Room {
     ) -> bool {
         let former = grant.unwrap_or_default();
         let call_bytes = self.call_bytes + grant.map_or(0, |grant| claim.bytes_for(grant));
-        let round = self.round + self.time_for(former, timing);
+        let byte = self.byte.unwrap_or_default();
+        let round = self.round + self.time_for(former, timing) + byte * (call_bytes - self.call_bytes) as u32;
+        let turn_bytes = if former.turn.is_none() { self.fit(claim, turn_bytes, timing) } else { turn_bytes };
         let all_data = claim.data_bytes.min(most_data).max(former.data_bytes);
         let with = |data_bytes| {
             let is_sure = claim.is_owed && !claim.is_awaited && data_bytes == claim.data_bytes;
@@ -167,16 +171,31 @@ impl Room {
             Grant { data_bytes, turn: (bytes > 0).then_some(size).max(former.turn) }
         };
         let mut wanted = with(all_data);
-        if claim.bytes_for(wanted) > call_bytes {
-            let part = call_bytes.saturating_sub(claim.entry_bytes + claim.turn_entry_bytes + claim.data_entry_bytes);
+        let spare = round.saturating_sub(self.time_for(with(all_data.min(1)), timing));
+        let most = self.byte.map_or(call_bytes, |byte| call_bytes.min(steps_in(spare, byte) as usize));
+        if claim.bytes_for(wanted) > most {
+            let part = most.saturating_sub(claim.entry_bytes + claim.turn_entry_bytes + claim.data_entry_bytes);
             wanted = with(if part >= LEAST_PART { part.min(all_data) } else { former.data_bytes });
         }
         let is_of_use = claim.is_owed || wanted != Grant::default();
-        let left =
-            call_bytes.checked_sub(claim.bytes_for(wanted)).zip(round.checked_sub(self.time_for(wanted, timing)));
+        let time = self.time_for(wanted, timing) + byte * claim.bytes_for(wanted) as u32;
+        let left = call_bytes.checked_sub(claim.bytes_for(wanted)).zip(round.checked_sub(time));
         let Some(left) = left.filter(|_| is_of_use) else { return false };
         ((self.call_bytes, self.round), *grant) = (left, Some(wanted));
         wanted.data_bytes > 0 || all_data == 0 || turn_bytes > 0
+    }
+
+    /// Cuts a turn to what is left, if it is lent or is inside one that is. Otherwise a short claim that comes first in each round
+    /// could starve it.
+    fn fit(&self, claim: &Claim, turn_bytes: usize, timing: &Timing) -> usize {
+        let left = Size::at_most(timing.bytes_of_turn(self.round.saturating_sub(self.guard))).bytes();
+        match self.byte {
+            None if claim.is_lent && left >= 3 * timing.frame_bytes => turn_bytes.min(left),
+            Some(_) if left >= 2 * LEAST_PART => {
+                turn_bytes.min(left.saturating_sub(claim.entry_bytes + 2 * KNOCK_BYTES))
+            }
+            _ => turn_bytes,
+        }
     }
 
     fn time_for(&self, grant: Grant, timing: &Timing) -> Duration {
@@ -237,6 +256,7 @@ mod tests {
         round: Duration::from_secs(3),
         guard: Duration::from_millis(6),
         acknowledging_turn: ACKNOWLEDGING_TURN,
+        byte: None,
     };
 
     fn claim(rank: Rank, due_s: u64, turn_bytes: usize) -> Claim {
@@ -286,6 +306,19 @@ mod tests {
             turns(&[claim(Rank::Normal, 1, 4000), claim(Rank::Normal, 2, 4000), claim(Rank::Normal, 3, 56)]),
             [960, 704, 56]
         );
+    }
+
+    #[test]
+    fn an_urgent_claim_in_each_round_does_not_starve_a_lent_turn() {
+        let claims = [claim(Rank::Urgent, 9, 250), Claim { is_lent: true, ..claim(Rank::Normal, 1, 1500) }];
+        assert!(turns(&claims)[1] > 1000);
+    }
+
+    #[test]
+    fn data_in_a_lent_call_leaves_time_for_its_acknowledgement() {
+        let claims = [Rank::Urgent, Rank::Normal].map(|rank| Claim { data_bytes: 100, ..claim(rank, 1, 0) });
+        let room = Room { round: Duration::from_millis(280), byte: Some(LORA.byte), ..ROOM };
+        assert!(schedule(&claims, room, &LORA)[0].is_some_and(|it| it.data_bytes == 100 && it.turn.is_some()));
     }
 
     proptest! {

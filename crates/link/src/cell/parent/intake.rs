@@ -1,0 +1,59 @@
+//! A relay that has a backlog on a busy channel takes in less than it passes on.
+//!
+//! Whatever moves further out silences the hops that are nearer to the post, and would only wait here. So the backlog stays at its
+//! sources, which are told how long the wait is, and keep quiet for that long.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+use embermesh_hop::child::HELD_FROM;
+use embermesh_hop::timing::Timing;
+use embermesh_hop::wire::KNOCK_BYTES;
+
+use super::Parent;
+
+/// These are in frames: the backlog from which turns are held, and how far the intake may be ahead and behind.
+const LONGEST_QUEUE: usize = 2;
+const MOST_CREDIT: isize = 2;
+const MOST_DEBT: isize = 8;
+/// The rest of what it passes on is left for its own readings.
+const PERCENT_TAKEN_IN: usize = 60;
+
+#[derive(Default)]
+pub struct Intake {
+    /// The bytes that it may take in while it has a backlog.
+    credit: isize,
+    is_held: bool,
+}
+
+impl Intake {
+    pub fn handle_taken(&mut self, frame_bytes: usize) {
+        self.credit -= frame_bytes.saturating_sub(KNOCK_BYTES) as isize;
+    }
+}
+
+impl Parent {
+    /// This node has sent a frame toward a post.
+    pub fn handle_passed_on(&mut self, frame_bytes: usize) {
+        self.intake.credit += (frame_bytes.saturating_sub(KNOCK_BYTES) * PERCENT_TAKEN_IN / 100) as isize;
+    }
+
+    /// So many `bytes` wait for a busy channel on their way to a post.
+    pub fn follow_backlog(&mut self, bytes: usize, timing: &Timing) {
+        let (intake, frame) = (&mut self.intake, timing.frame_bytes as isize);
+        let is_behind = bytes > LONGEST_QUEUE * timing.frame_bytes;
+        intake.credit = intake.credit.clamp(if is_behind { -MOST_DEBT * frame } else { 0 }, MOST_CREDIT * frame);
+        let is_held = is_behind && intake.credit <= 0;
+        if std::mem::replace(&mut intake.is_held, is_held) != is_held {
+            self.members.iter_mut().for_each(|member| member.is_held = is_held);
+        }
+    }
+
+    /// The wait that its calls announce for the turns that it holds back.
+    pub(super) fn held_for(&self, now: Instant) -> Duration {
+        if !self.intake.is_held {
+            return Duration::ZERO;
+        }
+        self.members.iter().filter_map(|member| Some(now - member.asked?.due)).fold(HELD_FROM, Duration::max)
+    }
+}
