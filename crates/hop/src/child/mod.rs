@@ -215,6 +215,7 @@ impl Child {
         let before = meeting.waiting(Lane::Normal);
         for lane in Lane::ALL {
             if meeting.due(lane) <= now {
+                let frames = if lane == Lane::Normal { frames } else { 1 };
                 meeting.fill(lane, frames * station.timing.frame_bytes, now, |out| host.pull(lane, out));
             }
         }

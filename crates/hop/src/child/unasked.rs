@@ -234,7 +234,7 @@ impl Child {
             let doublings = (2 * u32::from(self.vigil.failures.min(9))).saturating_sub(3);
             return (soon.min(self.terms.gap.get()) << doublings).min(NARROW + crowd / 3).max(station.strain / 4);
         }
-        if rank == Rank::Urgent && !self.terms.books && self.joining.is_none() {
+        if rank == Rank::Urgent && self.parents_role == Role::Sensor && !self.terms.books && self.joining.is_none() {
             // Where others take most of the floor, a few slots last for seconds.
             let within = URGENT_WITHIN * (1 + u32::from(self.vigil.failures) / 3);
             return grown.max(waited).min(station.floor.slots_within(within, now).max(LEAST_WINDOW - 1));

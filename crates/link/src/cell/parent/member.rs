@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_hop::handshake::Agreement;
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
@@ -177,7 +177,7 @@ impl Member {
             due = Lane::ALL.map(|lane| meeting.due(lane).max(self.rests_until));
             due[Lane::Normal as usize] = due[Lane::Normal as usize].min(self.probe_at());
         }
-        if let Some(asked) = self.asked.filter(|_| !self.is_listening()) {
+        if let Some(asked) = self.turn().filter(|_| !self.is_listening()) {
             due[asked.rank.lane() as usize] = due[asked.rank.lane() as usize].min(asked.due.max(self.rests_until));
         }
         due
@@ -344,8 +344,11 @@ impl Member {
 
     pub fn back_off(&mut self, station: &mut Station) {
         if let Some(doublings) = self.vigil.failures.checked_sub(EAGER_TRIES) {
-            let doublings =
-                if self.asked.is_some_and(|it| it.rank == Rank::Urgent) { doublings / 2 } else { doublings };
+            let doublings = if station.role == Role::Sensor && self.asked.is_some_and(|it| it.rank == Rank::Urgent) {
+                doublings / 2
+            } else {
+                doublings
+            };
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }

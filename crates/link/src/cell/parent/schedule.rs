@@ -23,6 +23,7 @@ pub const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
 const LONGEST_TURN: Duration = Duration::from_millis(1600);
 /// A round that is held in a turn has silences of its own.
 const LONGEST_LENT: Duration = Duration::from_millis(2600);
+const LEAST_LENT_FRAMES: usize = 3;
 const MOST_FRAMES: usize = 12;
 /// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
 const MOST_BUSY: f64 = 0.87;
@@ -111,7 +112,8 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     if !urgent.is_empty() {
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
         let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
-        room.round = room.round.min(for_others.max(timing.turn(timing.frame_bytes) + room.guard));
+        let frames = if others.first().is_some_and(|&index| claims[index].is_lent) { LEAST_LENT_FRAMES + 1 } else { 1 };
+        room.round = room.round.min(for_others.max(timing.turn(frames * timing.frame_bytes) + room.guard));
     }
     let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
         room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
@@ -190,7 +192,7 @@ impl Room {
     fn fit(&self, claim: &Claim, turn_bytes: usize, timing: &Timing) -> usize {
         let left = Size::at_most(timing.bytes_of_turn(self.round.saturating_sub(self.guard))).bytes();
         match self.byte {
-            None if claim.is_lent && left >= 3 * timing.frame_bytes => turn_bytes.min(left),
+            None if claim.is_lent && left >= LEAST_LENT_FRAMES * timing.frame_bytes => turn_bytes.min(left),
             Some(_) if left >= 2 * LEAST_PART => {
                 turn_bytes.min(left.saturating_sub(claim.entry_bytes + 2 * KNOCK_BYTES))
             }
@@ -311,7 +313,7 @@ mod tests {
     #[test]
     fn an_urgent_claim_in_each_round_does_not_starve_a_lent_turn() {
         let claims = [claim(Rank::Urgent, 9, 250), Claim { is_lent: true, ..claim(Rank::Normal, 1, 1500) }];
-        assert!(turns(&claims)[1] > 1000);
+        assert!(turns(&claims)[1] >= LEAST_LENT_FRAMES * LORA.frame_bytes);
     }
 
     #[test]
