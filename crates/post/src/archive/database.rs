@@ -1,6 +1,7 @@
 //! The archive's SQLite file. Every call blocks.
 //!
 //! Both tables are ordered by time before node, so new rows fall on few pages, and the oldest can go in one stroke.
+//! A backlog comes node by node, so many readings of one node and hour are filed together, under that hour's first minute.
 //! journal/post-history.md compares the layouts.
 
 mod series;
@@ -21,6 +22,8 @@ use crate::picture::fields::Fields;
 
 const MINUTE_MS: i64 = 60_000;
 pub const HOUR_MS: i64 = 60 * MINUTE_MS;
+/// With fewer of one node and hour in a write, to file them by the minute touches fewer pages.
+const LEAST_FILED_TOGETHER: usize = 8;
 const MOST_CACHED_NAMES: usize = 100_000;
 /// To delete takes as much room in the log as it frees, so a write shrinks the history by no more than this.
 const SHRINKS_BY_BYTES: u64 = 1 << 20;
@@ -76,6 +79,9 @@ struct Kept {
     summaries: Summaries,
     checksum: i64,
 }
+
+/// What a write adds to each hour of each node: to its tally, and to its summaries.
+type Additions = BTreeMap<(i64, u32), (i64, Summaries)>;
 
 pub struct Database {
     connection: Connection,
@@ -145,7 +151,7 @@ impl Database {
     pub fn write(&mut self, readings: &[Reading], vantage: Option<Vantage>, cap_bytes: u64, now: Moment) -> Result<()> {
         self.connection.execute_batch("BEGIN IMMEDIATE")?;
         let cap_bytes = cap_bytes.max(self.bytes()?.saturating_sub(SHRINKS_BY_BYTES));
-        readings.iter().try_for_each(|reading| self.add(reading))?;
+        self.add_all(readings)?;
         if let Some(vantage) = vantage {
             self.run("REPLACE INTO vantage VALUES (0, ?)", [String::from(vantage)])?;
         }
@@ -160,7 +166,28 @@ impl Database {
         Ok(self.one::<i64>(sql, [])?.unwrap_or(0).cast_unsigned())
     }
 
-    fn add(&mut self, reading: &Reading) -> Result<()> {
+    fn add_all(&mut self, readings: &[Reading]) -> Result<()> {
+        let hour_of = |reading: &&Reading| (reading.at.0.cast_signed() / HOUR_MS, reading.id.flow.source);
+        let (mut sorted, mut additions) = (Vec::from_iter(readings), Additions::new());
+        sorted.sort_by_key(hour_of);
+        for together in sorted.chunk_by(|one, next| hour_of(one) == hour_of(next)) {
+            let unit_ms = if together.len() >= LEAST_FILED_TOGETHER { HOUR_MS } else { MINUTE_MS };
+            together.iter().try_for_each(|reading| self.add(reading, unit_ms, &mut additions))?;
+        }
+        let count =
+            "INSERT INTO hours (hour, node, tally) VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET tally = tally + ?3";
+        for ((hour, node), (tally, more)) in additions {
+            self.run(count, (hour, node, tally))?;
+            if let Some(Some(Hour { summaries: Some(mut summaries), .. })) = unless_damaged(self.hour(hour, node))? {
+                join(&mut summaries, more);
+                self.set_hour(hour, node, summaries)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Files it under the first minute of its `unit_ms`.
+    fn add(&mut self, reading: &Reading, unit_ms: i64, additions: &mut Additions) -> Result<()> {
         let mut figures = Vec::new();
         for (name, value) in &reading.fields {
             figures.push((self.number_for(name)?, Figure(*value)));
@@ -170,14 +197,16 @@ impl Database {
         let id = i64::from_le_bytes([a, b, c, d, e, 0, 0, 0]);
         // A reading can come both in the inbox and from another post, with ages that differ a little. That post tells only
         // its beginning, so the second copy may add fields. Only the id shows a copy, since a steady sensor repeats its figures.
-        let seen = "SELECT minute * ?4 + ms, figures FROM readings
-            WHERE minute IN (?1 - 1, ?1, ?1 + 1) AND node = ?2 AND id = ?3";
-        let read = |row: &Row| Ok(<(i64, Vec<u8>)>::try_from(row).unwrap_or_default());
+        let seen = "SELECT minute, minute * ?4 + ms, figures FROM readings
+            WHERE minute IN (?1 - 1, ?1, ?1 + 1, (?1 - 1) / 60 * 60, (?1 + 1) / 60 * 60) AND node = ?2 AND id = ?3";
+        let read = |row: &Row| Ok(<(i64, i64, Vec<u8>)>::try_from(row).unwrap_or_default());
         let seen =
             self.connection.prepare_cached(seen)?.query_row((at / MINUTE_MS, node, id, MINUTE_MS), read).optional()?;
-        let (at, kept, former_sum) = match seen {
-            Some((at, bytes)) => (at, Vec::<(u32, Figure)>::from_bytes(&bytes).ok(), checksum(at, node, &bytes)),
-            None => (at, Some(Vec::new()), 0),
+        let (minute, at, kept, former_sum) = match seen {
+            Some((minute, at, bytes)) => {
+                (minute, at, Vec::<(u32, Figure)>::from_bytes(&bytes).ok(), checksum(at, node, &bytes))
+            }
+            None => ((at - at % unit_ms) / MINUTE_MS, at, Some(Vec::new()), 0),
         };
         let Some(mut all) = kept else { return Ok(()) };
         figures.retain(|(field, _)| all.iter().all(|(kept, _)| kept != field));
@@ -185,15 +214,11 @@ impl Database {
             return Ok(());
         }
         all.extend(&figures);
-        let (hour, bytes) = (at / HOUR_MS, all.to_bytes());
-        self.run("REPLACE INTO readings VALUES (?, ?, ?, ?, ?)", (at / MINUTE_MS, node, id, at % MINUTE_MS, &bytes))?;
-        let count =
-            "INSERT INTO hours (hour, node, tally) VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET tally = tally + ?3";
-        self.run(count, (hour, node, checksum(at, node, &bytes) - former_sum))?;
-        if let Some(Some(Hour { summaries: Some(mut summaries), .. })) = unless_damaged(self.hour(hour, node))? {
-            join(&mut summaries, summaries_of(figures));
-            self.set_hour(hour, node, summaries)?;
-        }
+        let bytes = all.to_bytes();
+        self.run("REPLACE INTO readings VALUES (?, ?, ?, ?, ?)", (minute, node, id, at - minute * MINUTE_MS, &bytes))?;
+        let (tally, summaries) = additions.entry((at / HOUR_MS, node)).or_default();
+        *tally += checksum(at, node, &bytes) - former_sum;
+        join(summaries, figures.into_iter().map(|(number, figure)| (number, Summary::of(figure))));
         Ok(())
     }
 
@@ -230,30 +255,26 @@ impl Database {
         self.run("UPDATE hours SET summaries = ?, seal = ? WHERE hour = ? AND node = ?", (bytes, seal, hour, node))
     }
 
-    /// The oldest first.
     fn readings_in(&self, minute: i64, node: u32) -> Result<Vec<Kept>> {
         let sql = "SELECT ms, figures FROM readings WHERE minute = ? AND node = ?";
         let (mut select, mut readings) = (self.connection.prepare_cached(sql)?, Vec::new());
-        for row in select.query_map((minute, node), |row| <(u16, Vec<u8>)>::try_from(row))? {
+        for row in select.query_map((minute, node), |row| <(u32, Vec<u8>)>::try_from(row))? {
             let (ms, figures) = row?;
             let (at, summaries) = (minute * MINUTE_MS + i64::from(ms), Wire::from_bytes(&figures).or(Err(Damaged))?);
             readings.push(Kept { at, summaries: summaries_of(summaries), checksum: checksum(at, node, &figures) });
         }
-        readings.sort_by_key(|kept| kept.at);
         Ok(readings)
     }
 
-    /// Shows each of an hour's single readings to `take`, and then fails if they are not those that were written.
-    fn check_hour(&self, hour: i64, node: u32, tally: Option<i64>, mut take: impl FnMut(Summaries)) -> Result<()> {
-        let mut sum = 0;
+    /// An hour's single readings, the oldest first. It fails if they are not those that were written.
+    fn readings_of(&self, hour: i64, node: u32, tally: Option<i64>) -> Result<Vec<Kept>> {
+        let mut readings = Vec::new();
         for minute in 60 * hour..60 * (hour + 1) {
-            for kept in self.readings_in(minute, node)? {
-                sum += kept.checksum;
-                take(kept.summaries);
-            }
+            readings.extend(self.readings_in(minute, node)?);
         }
-        ensure!(tally.is_none_or(|tally| tally == sum), Damaged);
-        Ok(())
+        ensure!(tally.is_none_or(|tally| tally == readings.iter().map(|kept| kept.checksum).sum::<i64>()), Damaged);
+        readings.sort_by_key(|kept| kept.at);
+        Ok(readings)
     }
 
     fn sum_up_before(&self, hour: i64, most: i64) -> Result<()> {
@@ -264,10 +285,11 @@ impl Database {
         for (hour, node) in due {
             let mut summaries = Summaries::new();
             let tally = self.hour(hour, node).map(|row| row.and_then(|row| row.tally));
-            match unless_damaged(
-                tally.and_then(|tally| self.check_hour(hour, node, tally, |it| join(&mut summaries, it))),
-            )? {
-                Some(()) => self.set_hour(hour, node, summaries)?,
+            match unless_damaged(tally.and_then(|tally| self.readings_of(hour, node, tally)))? {
+                Some(readings) => {
+                    readings.into_iter().for_each(|kept| join(&mut summaries, kept.summaries));
+                    self.set_hour(hour, node, summaries)?;
+                }
                 // No checksum is negative, so the hour stays damaged, and costs no other.
                 None => {
                     self.run("UPDATE hours SET summaries = x'', seal = -1 WHERE hour = ? AND node = ?", (hour, node))?
@@ -330,7 +352,7 @@ fn summaries_of(figures: Vec<(u32, Figure)>) -> Summaries {
     figures.into_iter().map(|(number, figure)| (number, Summary::of(figure))).collect()
 }
 
-fn join(summaries: &mut Summaries, more: Summaries) {
+fn join(summaries: &mut Summaries, more: impl IntoIterator<Item = (u32, Summary)>) {
     for (number, summary) in more {
         summaries.entry(number).and_modify(|known| known.add(summary)).or_insert(summary);
     }
@@ -402,6 +424,24 @@ mod tests {
         assert_eq!(points(&database, HOUR_MS), [(0, 60, 0.0, 29.5, 59.0), (60, 2, 0.0, 0.5, 1.0)]);
         assert_eq!(points(&database, HOUR_MS / 2)[1], (30, 30, 30.0, 44.5, 59.0));
         assert!(points(&database, 0).iter().map(|point| point.0).eq(0..62));
+    }
+
+    #[test]
+    fn a_backlog_and_its_copies_give_the_same_history_as_readings_that_come_one_by_one() {
+        let (mut single, mut backlog, now) = (in_memory(), in_memory(), Moment(200 * 60_000));
+        fill(&mut single, 0..200, u64::MAX);
+        fill(&mut backlog, 50..70, u64::MAX);
+        backlog.write(&Vec::from_iter((0..200).rev().map(|minute| reading(2, minute))), None, u64::MAX, now).unwrap();
+        for minute in 1..200 {
+            let again = Reading { at: Moment(minute * 60_000 - 900), ..reading(2, minute) };
+            backlog.write(&[again], None, u64::MAX, now).unwrap();
+        }
+        for step_ms in [0, 7 * MINUTE_MS, HOUR_MS] {
+            assert_eq!(points(&backlog, step_ms), points(&single, step_ms));
+        }
+        let late = Question { span: Moment(190 * 60_000)..now, ..question(2, 0) };
+        assert_eq!(backlog.series(&late, None).unwrap().fields["t"].len(), 10);
+        assert_eq!(backlog.last_values(Moment(195 * 60_000)).unwrap().len(), 2);
     }
 
     #[test]

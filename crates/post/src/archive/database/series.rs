@@ -78,29 +78,25 @@ impl Database {
         'part: for hour in hours.start.max(span.start / HOUR_MS)..hours.end.min(span.end / HOUR_MS + 1) {
             let its_minutes = minutes.start.max(60 * hour)..minutes.end.min(60 * (hour + 1));
             let is_begun = from.is_some() && span.start > hour * HOUR_MS;
-            if !is_begun {
-                let Some(row) = self.hour(hour, node)? else {
-                    ensure!(!self.has_readings(its_minutes, node)?, Damaged);
+            let Some(row) = self.hour(hour, node)? else {
+                ensure!(!self.has_readings(its_minutes, node)?, Damaged);
+                continue;
+            };
+            let needs_each = is_begun || row.summaries.is_none() || (!is_in_hours && !its_minutes.is_empty());
+            let readings = if needs_each { self.readings_of(hour, node, row.tally)? } else { Vec::new() };
+            let figures = readings.iter().map(|kept| kept.summaries.len() as u64).sum();
+            let whole = row.summaries.filter(|it| !is_begun && it.values().map(|it| it.count).sum::<u64>() > figures);
+            if let Some(whole) = whole {
+                if points.add(hour * HOUR_MS, whole, step_ms, is_wanted) {
                     continue;
-                };
-                let mut figures = 0;
-                if row.summaries.is_none() || (!is_in_hours && !its_minutes.is_empty()) {
-                    self.check_hour(hour, node, row.tally, |reading| figures += reading.len() as u64)?;
                 }
-                if let Some(whole) = row.summaries.filter(|it| it.values().map(|it| it.count).sum::<u64>() > figures) {
-                    if points.add(hour * HOUR_MS, whole, step_ms, is_wanted) {
-                        continue;
-                    }
-                    next = Some(hour * HOUR_MS);
-                    break;
-                }
+                next = Some(hour * HOUR_MS);
+                break;
             }
-            for minute in its_minutes.start.max(span.start / MINUTE_MS)..its_minutes.end {
-                for kept in self.readings_in(minute, node)?.into_iter().filter(|kept| span.contains(&kept.at)) {
-                    if !points.add(kept.at, kept.summaries, step_ms, is_wanted) {
-                        next = Some(kept.at);
-                        break 'part;
-                    }
+            for kept in readings.into_iter().filter(|kept| span.contains(&kept.at)) {
+                if !points.add(kept.at, kept.summaries, step_ms, is_wanted) {
+                    next = Some(kept.at);
+                    break 'part;
                 }
             }
         }
@@ -133,10 +129,12 @@ impl Database {
 
     /// The last value since `since` of each node's fields.
     pub fn last_values(&self, since: Moment) -> Result<Vec<(NodeId, String, Moment, f64)>> {
-        let mut select = self.connection.prepare("SELECT minute, node, ms, figures FROM readings WHERE minute >= ?")?;
+        let sql = "SELECT minute, node, ms, figures FROM readings
+            WHERE (minute = ?1 / 60 * 60 AND ms >= ?1 % 60 * 60000) OR minute >= ?1";
+        let mut select = self.connection.prepare(sql)?;
         let mut last = BTreeMap::new();
         for row in select.query_map([since.0.cast_signed() / MINUTE_MS], |row| row.try_into())? {
-            let (minute, node, ms, figures): (u32, u32, u16, Vec<u8>) = row?;
+            let (minute, node, ms, figures): (u32, u32, u32, Vec<u8>) = row?;
             let at = Moment((i64::from(minute) * MINUTE_MS + i64::from(ms)).cast_unsigned());
             for (number, Figure(value)) in Vec::<(u32, Figure)>::from_bytes(&figures)? {
                 let known = last.entry((node, number)).or_insert((at, value));
