@@ -20,4 +20,4 @@ The two in bold are in. The search also showed that a post must not withdraw ano
 
 A lost or late reading for any post now repeats an alert, which is withdrawn if the reading comes.
 
-**Tests.** `no_fire_is_hidden_under_a_gap_whichever_posts_had_its_clear_readings` plays 1,000 seeds of both kinds of flow.
+**Tests.** `no_fire_is_hidden_under_a_gap_whichever_posts_had_its_clear_readings` plays 2,000 seeds of both kinds of flow, at three paces, in and out of order.

@@ -129,3 +129,17 @@ def test_geojson_has_numbers_and_states(rig: Rig) -> None:
     assert alert["geometry"]["coordinates"] == [-122.68, 38.51]
     wanted = {"state": "new", "cause": "rule", "name": "Ford", "field_temp_c": 71.5, "field_wind.mps": 3}
     assert wanted.items() <= alert["properties"].items()
+
+
+def test_recv_gets_an_alert_ahead_of_a_backlog_and_everything_once(rig: Rig) -> None:
+    post, sensor = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
+    read(sensor, *range(2500))
+    eventually(lambda: post.status()["inbox_unread"] == 2500)
+    alert = sensor.send(Outgoing(1, "flames", "alert"))
+    eventually(lambda: post.status()["inbox_unread"] == 2501)
+    assert [it["id"] for it in post.call("GET", "/v1/inbox/watch/urgent", wait_s=30)["items"]] == [alert]
+    assert ask(rig, "recv", "--count=1")["id"] == alert
+    rig.kill(1)
+    rig.restart(1)
+    rest = rig.run("recv", "--json", "--count=2500", "--wait=2m", "--socket", rig.home(1) / "api.sock").splitlines()
+    assert len({json.loads(line)["id"] for line in rest} - {alert}) == 2500

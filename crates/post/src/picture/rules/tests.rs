@@ -271,23 +271,23 @@ fn a_clear_reading_at_a_post_that_was_apart_parts_two_fires_within_a_gap() {
 
 #[test]
 fn no_fire_is_hidden_under_a_gap_whichever_posts_had_its_clear_readings() {
-    for seed in 0..1000 {
-        let (mut dice, mut sent, mut fires, mut was_hot) = (Dice::new(seed), [0; 3], Vec::new(), false);
-        let mut posts = [1, 3].map(|number| post_with("t>60 gap 45m", &[1, 3], number, &[]));
-        for minute in (0..16).map(|turn| 15 * turn) {
+    for seed in 0..2000 {
+        let (mut dice, mut sent, mut readings, mut minute) = (Dice::new(seed), [0; 3], Vec::new(), 0);
+        let apart = [[15; 3], [1, 4, 9], [4, 11, 40]][dice.below(3)];
+        for _ in 0..16 {
             let (post, body) = (dice.below(2), dice.pick(&["t=70", "t=90", "t=20", "battery=5"]));
             let (flow, to) = if seed % 2 == 0 { (2, NodeId::ANY_POST) } else { (post, NodeId([1, 3][post])) };
-            hear_for(to, &mut posts[post], sent[flow], minute, body);
-            sent[flow] += 1;
-            match (body, fires.last_mut()) {
-                ("battery=5", _) => {}
-                ("t=20", _) => was_hot = false,
-                (_, Some((_, last))) if was_hot && minute - *last <= 45 => *last = minute,
-                _ => {
-                    fires.push((minute, minute));
-                    was_hot = true;
-                }
-            }
+            (minute, sent[flow]) = (minute + dice.pick(&apart), sent[flow] + 1);
+            readings.push((minute, body, post, to, sent[flow]));
+        }
+        let hot = Vec::from_iter(readings.iter().filter(|it| matches!(it.1, "t=70" | "t=90")).map(|it| it.0));
+        let is_parted = |from, to| readings.iter().any(|it| it.1 == "t=20" && (from..to).contains(&it.0));
+        let fires = hot.chunk_by(|&from, &to| to - from <= 10 || (to - from <= 45 && !is_parted(from, to)));
+        let fires = Vec::from_iter(fires.map(|fire| (fire[0], fire[fire.len() - 1])));
+        (seed % 4 < 2).then(|| dice.shuffle(&mut readings));
+        let mut posts = [1, 3].map(|number| post_with("t>60 gap 45m", &[1, 3], number, &[]));
+        for (minute, body, post, to, seq) in readings {
+            hear_for(to, &mut posts[post], seq, minute, body);
             let [one, other] = &mut posts;
             (dice.below(6) == 0).then(|| one.exchange_with(other, NOW));
         }
