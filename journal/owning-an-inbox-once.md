@@ -15,6 +15,15 @@ A state machine with explicit inputs and outputs was the other way. It would hav
 `readers::bridges` plays a bridge on these steps. The bridge can crash before or after any call or write, and the node can be copied, restored or lose power between any two calls.
 It demands that nothing live is lost, that nothing settled is passed on again, and that no report is false.
 
+## What it found
+
+Of 2,000 seeds, seven failed, for two causes that both bridges had in 0.6.0. Each now has a test of its own.
+
+- **A cancelled message was passed on after it was reported `expired`.** A bridge acknowledged a skipped entry by its id, and did not put it on record. A node that was then
+  restored took the record to show that the message was still owed. `settle` now records such entries first.
+- **Messages stayed in doubt although the record covered them.** If a restored node first saw the position with which a bridge says what it has only watched, it took the
+  plain position that followed for another, older one. It now counts the two as one.
+
 ## What is not shared
 
 Each bridge still decides for itself what to look for beyond the head, and when. The gateway waits for room in its spool by kind, and the MQTT bridge for consumers by topic.

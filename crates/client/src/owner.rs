@@ -84,6 +84,11 @@ pub trait Owner {
         if !ids.is_empty() {
             self.record(|recorder| recorder.save_ahead(ahead)).await?;
         }
+        if !skipped.is_empty() {
+            // Their sources are about to hear that they have ended, and an old copy of the node would still serve them.
+            let skipped = skipped.clone();
+            self.record(|recorder| recorder.save_skipped(skipped)).await?;
+        }
         if let Some(position) = position {
             self.keep(position).await?;
         }

@@ -280,6 +280,12 @@ impl Recorder {
         self.append_for_good()
     }
 
+    /// The same, for entries that it has been shown as skipped.
+    pub fn save_skipped(&mut self, ids: Vec<MessageId>) -> io::Result<()> {
+        ids.into_iter().for_each(|id| self.last_save.note(&Entry::Skipped(id)));
+        self.append_for_good()
+    }
+
     /// Adds messages, each with its length, that the application may have acted on, and would take again.
     pub fn save_unsure_of(&mut self, messages: Vec<(MessageId, u64)>) -> io::Result<()> {
         messages.into_iter().for_each(|(id, len)| self.last_save.note_unsure(id, len));

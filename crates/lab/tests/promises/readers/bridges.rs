@@ -171,18 +171,56 @@ impl Bridge {
     }
 }
 
-fn play(seed: u64) {
-    let (mut dice, disk) = (SmallRng::seed_from_u64(seed), Disk::default());
-    let mut mesh = unpacked_pair();
+fn calm_bridge(seed: u64) -> Bridge {
+    let (mut mesh, disk) = (unpacked_pair(), Disk::default());
     mesh.act(1, [StopApplication]);
     mesh.connect(1, 2);
     mesh.run_for(10.0);
     let (has_crashed, position, refused, passed_on, settled) = Default::default();
     let (mesh, recorder, is_calm) = (mesh.into(), disk.open().into(), true.into());
-    let own_dice = SmallRng::seed_from_u64(!seed).into();
-    let mut bridge =
-        Bridge { mesh, dice: own_dice, is_calm, has_crashed, position, disk, recorder, refused, passed_on, settled };
+    let dice = SmallRng::seed_from_u64(!seed).into();
+    let mut bridge = Bridge { mesh, dice, is_calm, has_crashed, position, disk, recorder, refused, passed_on, settled };
     (0..2).for_each(|_| bridge.work(2, 0));
+    bridge
+}
+
+#[test]
+fn a_cancelled_message_that_ended_behind_the_head_is_not_passed_on_after_a_restore() {
+    let mut bridge = Bridge { refused: Some(Class::Reading), ..calm_bridge(0) };
+    let mesh = bridge.mesh.get_mut();
+    let [head, cancelled] = [3.0; 2].map(|pause_s| (mesh.reading(2, 1, DAY_S), mesh.run_for(pause_s)).0);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.call(2, Request::Cancel(cancelled));
+    mesh.run_for(5.0);
+    (0..5).for_each(|_| bridge.work(2, 5));
+    let mesh = bridge.mesh.get_mut();
+    mesh.run_for(30.0);
+    assert_eq!(mesh.outcomes(cancelled).last(), Some(&Outcome::Expired));
+    mesh.act(1, [Kill, Restore(0), Start]);
+    bridge.refused = None;
+    (0..60).for_each(|_| bridge.work(2, 5));
+    assert_eq!(bridge.passed_on, [head].into());
+}
+
+#[test]
+fn a_restore_that_shows_first_in_a_look_beyond_the_head_leaves_nothing_in_doubt() {
+    let mut bridge = calm_bridge(0);
+    let (mesh, position) = (bridge.mesh.get_mut(), bridge.position.get().unwrap());
+    let mut sent = BTreeSet::from([mesh.reading(2, 1, DAY_S)]);
+    mesh.run_for(3.0);
+    mesh.act(1, [Snapshot(0)]);
+    sent.insert(mesh.reading(2, 1, DAY_S));
+    mesh.run_for(3.0);
+    let from = position.having_seen(watch(mesh, None).next);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    let look = Request::ReadInboxAs(bridge.reader(), Read { from, max_entries: 0, wait: Duration::ZERO });
+    bridge.mesh.get_mut().call(1, look);
+    (0..200).for_each(|_| bridge.work(2, 5));
+    assert_eq!(bridge.passed_on, sent);
+}
+
+fn play(seed: u64) {
+    let (mut dice, mut bridge) = (SmallRng::seed_from_u64(seed), calm_bridge(seed));
     bridge.mesh.get_mut().act(1, [Snapshot(0)]);
     bridge.is_calm.set(false);
     let (mut sent, mut may_end) = (Vec::new(), BTreeSet::new());

@@ -89,7 +89,9 @@ impl Recall {
             *self = Self { reader: reader.to_owned(), follows_another: self.reads > 0, ..Self::default() };
         }
         // Only another position can acknowledge more. That matters for a lost disk's, whose index means nothing here.
-        let is_repeat = from.is_some() && from == self.last_position;
+        // What it has in hand acknowledges nothing.
+        let acknowledged = |position: Position| Position { page_end: 0, ..position };
+        let is_repeat = from.is_some() && from.map(acknowledged) == self.last_position.map(acknowledged);
         self.reader_follows_on = follows_on || (is_repeat && self.reader_follows_on);
         if from != self.last_position {
             let has_read_on = from.zip(self.last_position).is_some_and(|(new, old)| new.place.index > old.place.index);
