@@ -47,6 +47,24 @@ fn the_readings_that_it_passes_have_not_been_served() {
 }
 
 #[test]
+fn an_owner_with_no_record_gets_a_prelude_before_it_so_a_restore_does_not_call_it_expired() {
+    let mut device = Device::new(None);
+    device.send(Reading, [DAY_S; 30]);
+    device.read(3);
+    device.mesh.act(2, [Snapshot(0)]);
+    let [alert] = device.send(Alert, [20.0]);
+    let prelude = device.read_once(3, 1);
+    assert!(prelude.items.is_empty());
+    device.position = Some(prelude.next);
+    assert_eq!(id_of(&device.read_once(3, 1).items[0].0), alert);
+    device.mesh.act(2, [Kill, Restore(0), Start]);
+    device.mesh.run_for(60.0);
+    device.work();
+    device.mesh.run_for(120.0);
+    assert_eq!(device.mesh.outcomes(alert).last(), Some(&InDoubt));
+}
+
+#[test]
 fn a_watch_for_what_is_urgent_passes_the_backlog_too() {
     let mut device = Device::new(None);
     let watch = |device: &mut Device, from| {
