@@ -24,6 +24,9 @@ Of 2,000 seeds, seven failed, for two causes that both bridges had in 0.6.0. Eac
 - **Messages stayed in doubt although the record covered them.** If a restored node first saw the position with which a bridge says what it has only watched, it took the
   plain position that followed for another, older one. It now counts the two as one.
 
+One more seed, 1624, failed for a cause that no release had. A page that was to begin with alerts, and whose other entries had all been passed already, went out empty.
+Its position lay beyond an alert at the head, which was then reported delivered although nobody had taken it. Such a page now has its alerts.
+
 ## What is not shared
 
 Each bridge still decides for itself what to look for beyond the head, and when. The gateway waits for room in its spool by kind, and the MQTT bridge for consumers by topic.

@@ -266,3 +266,8 @@ fn a_bridge_loses_nothing_and_causes_no_false_report_wherever_it_or_its_node_fai
         play(seed);
     }
 }
+
+#[test]
+fn alerts_that_wait_at_the_head_through_a_restore_and_a_power_cut_are_passed_on() {
+    play(1624);
+}

@@ -200,11 +200,12 @@ impl Desk {
             clerk.books.log.hold_until_synced(clerk.io.vault);
             return None;
         }
-        // Or a page's worth of them would hide all that follows.
+        // The alerts go in first, since one of them may lie before `passed_end`.
+        items.splice(..0, alerts);
+        // Or a page's worth of passed entries would hide all that follows.
         if let Some(end) = passed_end.filter(|_| items.is_empty()) {
             return clerk.hand_over(Page { next: clerk.books.log.position(end), ..clerk.books.log.empty_page() }, 0);
         }
-        items.splice(..0, alerts);
         if clerk.needs_a_prelude(&items) {
             return clerk.give_prelude();
         }
