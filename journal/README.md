@@ -44,6 +44,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Alerts pass the inbox](alerts-pass-the-inbox.md)
 - [Alarms](alarms.md)
 - [Owning an inbox once](owning-an-inbox-once.md)
+- [The cliffs of a post](cliffs-of-a-post.md)
 - [Backups and retirement](backups-and-retirement.md)
 - [Clear readings at another post](lulls-at-another-post.md)
 - [Sensors that sleep and still relay](sleep.md)
