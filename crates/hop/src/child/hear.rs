@@ -55,10 +55,11 @@ impl Child {
         }
         if let Some((_, size, turn)) = call.turns(&station.timing).find(|(seat, ..)| Some(*seat) == self.seat) {
             // A parent knows when it has missed a turn. If it says nothing, only its answer to the last was lost.
-            let is_told = entry.is_some_and(|entry| entry.answer != Answer::None);
+            // One that does not book leaves no pause, in which a late frame would show itself.
+            let is_told = !call.terms.books || entry.is_some_and(|entry| entry.answer != Answer::None);
             if let Some(meeting) = self.meeting.as_mut().filter(|it| it.has_flights() && (is_told || self.was_bold)) {
                 meeting.give_up_flights(now);
-                self.emptied_at = Instant::ZERO;
+                self.emptied_at = self.acknowledged_until;
             }
             let round_ends = now + call.round(&station.timing);
             self.turn = Some(Turn {
@@ -93,7 +94,8 @@ impl Child {
         {
             events.push(Event::Up { certificate: core::mem::take(certificate), dialect: agreement.dialect });
             (self.meeting, self.joining) = (Some(Box::new(agreement.meeting)), None);
-            (self.met, self.emptied_at) = (Some((self.parent, welcome.seat)), Instant::ZERO);
+            self.met = Some((self.parent, welcome.seat));
+            (self.emptied_at, self.acknowledged_until) = (Instant::ZERO, Instant::ZERO);
             self.vigil.handle_answer(station.now);
         }
     }
@@ -123,6 +125,9 @@ impl Child {
                 self.vigil.handle_answer(now);
                 self.promised = self.asking.handle_answer().unwrap_or(self.promised);
                 (self.joining, self.disowned) = (None, 0);
+                if self.meeting.as_ref().is_some_and(|it| it.is_settled()) {
+                    self.acknowledged_until = self.emptied_at;
+                }
                 self.has_repeated &= self.meeting.as_ref().is_some_and(|it| it.has_flights());
             }
             Some(Err(_)) => events.push(Event::Over),

@@ -86,8 +86,9 @@ pub struct Child {
     sent_at: Instant,
     left_at: Instant,
     sent_name: Option<ShortTag>,
-    /// When a turn last emptied its normal lane, unless some of that has been lost.
+    /// When a turn last emptied its normal lane, unless some of that has been lost. The same for what is acknowledged.
     emptied_at: Instant,
+    acknowledged_until: Instant,
     /// Its last data went without a turn.
     was_bold: bool,
     /// It has sent data again unasked. A short entry could be for either frame, so it asks for a long one.
@@ -145,6 +146,7 @@ impl Child {
             left_at: station.now,
             sent_name: None,
             emptied_at: Instant::ZERO,
+            acknowledged_until: Instant::ZERO,
             was_bold: false,
             has_repeated: false,
             disowned: 0,
@@ -180,7 +182,7 @@ impl Child {
         if self.joining.is_none() && station.now < self.vigil.heard_at + silence {
             self.emptied_at
         } else {
-            Instant::ZERO
+            self.acknowledged_until
         }
     }
 

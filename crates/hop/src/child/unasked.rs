@@ -210,7 +210,9 @@ impl Child {
             }
         };
         let is_urgent = meeting.is_pressing_in_flight();
+        let silent_until = if self.terms.calls_roll { overdue_at(self.vigil.heard_at) } else { Instant::ZERO };
         [urgent, normal, (doubt, if is_urgent { Rank::Urgent } else { Rank::Normal })]
+            .map(|(at, rank)| (at.max(silent_until), rank))
     }
 
     fn window(&self, rank: Rank, station: &Station) -> u32 {

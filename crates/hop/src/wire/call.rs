@@ -57,6 +57,8 @@ pub struct Terms {
     pub wait: Level,
     /// It owes answers for which this call had no room.
     pub is_behind: bool,
+    /// It is giving each child a turn in which to tell of an alert, so none need knock.
+    pub calls_roll: bool,
     /// The milliseconds that follow each turn.
     pub guard: Level,
     /// The open slots between this round and the next call, or 0 if none is planned.
@@ -149,13 +151,13 @@ impl Terms {
 impl Wire for Terms {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.crowd.with_flag(self.books), self.pace.with_flag(self.is_behind)]);
-        (self.wait, (self.guard, self.gap)).encode(out);
+        (self.wait.with_flag(self.calls_roll), (self.guard, self.gap)).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let [(crowd, books), (pace, is_behind), (wait, _), (guard, _), (gap, _)] =
+        let [(crowd, books), (pace, is_behind), (wait, calls_roll), (guard, _), (gap, _)] =
             input.get::<[u8; Self::BYTES]>()?.map(Level::and_flag);
-        Ok(Self { crowd, books, pace, wait, is_behind, guard, gap })
+        Ok(Self { crowd, books, pace, wait, is_behind, calls_roll, guard, gap })
     }
 }
 

@@ -29,7 +29,7 @@ fn call() -> Call {
         counter: 7,
         role: Role::Post,
         depth: 0,
-        terms: Terms { crowd, books: true, pace, wait, is_behind: false, guard, gap },
+        terms: Terms { crowd, books: true, pace, wait, is_behind: false, calls_roll: false, guard, gap },
         beacon: None,
         certificate: None,
         disowned: vec![[0xd1, 0xd2]],

@@ -201,9 +201,9 @@ impl ModemEngine for Cell {
         }
     }
 
-    /// A parent shares out its channel, so no child needs a budget of its own.
+    /// A parent shares out its channel, so no child needs a budget of its own. One that is frugal has only its duty cycle.
     fn rationed_to(&self, _: Instant) -> Option<f32> {
-        None
+        self.parent.is_frugal().then(|| crate::duty::sustained_share(self.spec.duty_cycle) as f32)
     }
 
     fn turn_within(&self, now: Instant) -> Duration {

@@ -21,6 +21,8 @@ const DISOWNING_APART: u32 = 2;
 const MOST_DOUBLINGS: u32 = 8;
 /// Until this share of its savings is gone, a frugal parent sends one child's data with each call.
 const SPENT_FROM: f32 = 0.88;
+/// After so many calls in a row for what is urgent, one is for those who are starving.
+const URGENT_CALLS: u8 = 2;
 /// Among more seats than this, most entries pass over many.
 const MANY_SEATS: usize = 400;
 /// Where no other cell has been heard for the first of these, turns are lengthened until their round takes the second.
@@ -51,9 +53,16 @@ impl Parent {
         let books = is_crowd || heading.lent.is_some();
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
-        let lanes = &Lane::ALL[..if affordable[Lane::Normal as usize] >= LEAST_CALL_BYTES { 2 } else { 1 }];
+        let is_broke = affordable[Lane::Normal as usize] < LEAST_CALL_BYTES;
+        let is_starving =
+            is_broke && self.pace.urgent_calls >= URGENT_CALLS && self.members.iter().any(|it| it.is_starving(now));
+        let lanes = &Lane::ALL[..if is_broke && !is_starving { 1 } else { 2 }];
+        self.pace.was_frugal = crowd >= CROWD && Pace::is_frugal(duty, now);
         self.pace.for_duty = Pace::pause_for_duty(crowd, duty, now, &timing);
         let (mut seats, mut claims) = self.claims(lanes, station, source);
+        if books && heading.lent.is_none() && self.begin_roll_call(&claims, now) {
+            (seats, claims) = self.claims(lanes, station, source);
+        }
         let is_urgent = claims.iter().any(|claim| claim.rank.lane() == Lane::Urgent);
         if !is_urgent && heading.lent.is_none() && now < self.pace.free_at[Lane::Normal as usize] {
             // What woke the urgent lane was only talk.
@@ -62,13 +71,17 @@ impl Parent {
         let (all_claims, owed) = (claims.len(), |claims: &[Claim]| claims.iter().filter(|claim| claim.is_owed).count());
         let all_owed = owed(&claims);
         // A node that has only copies of its own may be sending those.
-        if Pace::is_frugal(duty, now) && crowd >= CROWD && !source.has_only_copy(Lane::Normal) {
+        if self.pace.was_frugal && !source.has_only_copy(Lane::Normal) {
             let oldest = thrift::oldest_data(&claims, duty.spent_share(now) < SPENT_FROM, now);
             let trimmed = seats.into_iter().zip(claims).enumerate().filter_map(|(index, (seat, mut claim))| {
                 let can_await_turn = self.members[usize::from(seat)].can_await_turn(now);
                 thrift::trim(&mut claim, oldest == Some(index), can_await_turn).then_some((seat, claim))
             });
             (seats, claims) = trimmed.unzip();
+        }
+        if is_starving {
+            // Tasks, and the search for their devices, may be waiting for the very joins that they keep off the air.
+            claims.iter_mut().for_each(Claim::yield_data);
         }
         let mut call = Call {
             from: station.own.party,
@@ -96,7 +109,7 @@ impl Parent {
         let limits = seats.iter().filter_map(|seat| self.members[usize::from(*seat)].frame_limit());
         let call_bytes =
             limits.fold(timing.frame_bytes, usize::min).min(affordable[usize::from(!is_urgent)]).checked_sub(fixed);
-        let urgent = || claims.iter().filter(|claim| claim.rank == Rank::Urgent);
+        let urgent = || claims.iter().filter(|claim| claim.rank == Rank::Urgent || is_starving);
         let for_urgent = (fixed + urgent().map(Claim::call_bytes).sum::<usize>()).min(timing.frame_bytes);
         let affords_at = duty.allowed(timing.airtime(for_urgent))[Lane::Urgent as usize];
         if is_urgent && heading.lent.is_none() && now < affords_at && !urgent().any(Claim::has_urgent_turn) {
@@ -140,6 +153,7 @@ impl Parent {
                 call.welcomes.extend(welcome);
             }
         }
+        call.terms.calls_roll = self.is_calling_roll();
         let is_empty = call.entries.is_empty() && call.welcomes.is_empty();
         if call_bytes.is_none() || is_empty && call.beacon.is_none() && self.disowning_at() > now {
             // What waits is too long for what the duty cycle has in hand.
@@ -166,10 +180,15 @@ impl Parent {
             }
             None => self.time_round(&mut call, if is_full { saving_up } else { pause }, guard, station),
         };
+        // On a far link it waits so much longer for a round to end, and a child that did not know would give it up.
+        // Amid other cells, a late answer says nothing of distance.
+        let is_timed = !station.is_amid_rivals() && call.entries.iter().any(|entry| entry.turn.is_some());
+        let cycle = if is_timed { cycle + (timing.lag - LAG) } else { cycle };
         let wait = (now - oldest).max(self.held_for(now));
         (call.terms.pace, call.terms.wait) = (Level::tenths(cycle.max(pause)), Level::tenths(wait));
         self.pace.note_wait(cycle.max(pause) + wait, now);
 
+        self.pace.urgent_calls = if is_urgent && !is_starving { self.pace.urgent_calls.saturating_add(1) } else { 0 };
         Step::Sent(self.send(&call, heading.lent.is_some(), station))
     }
 

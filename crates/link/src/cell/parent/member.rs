@@ -19,6 +19,7 @@ use crate::{Lane, Outbound};
 /// So many turns in a row may be lost by chance. Before each further one, it waits for a time that doubles so often at most.
 const EAGER_TRIES: u8 = 2;
 const MOST_DOUBLINGS: u8 = 6;
+const STARVING_AFTER: Duration = Duration::from_secs(120);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 /// An answer waits no longer than the first for a turn to go with. A reading that has waited for the second will miss the 30 s.
 const PUT_OFF_FOR: Duration = Duration::from_secs(35);
@@ -44,6 +45,10 @@ pub struct Member {
     pub unfinished_since: Option<Instant>,
     /// Nothing goes to it before then, unless it speaks.
     pub rests_until: Instant,
+    /// Since when a roll call has had a turn for it.
+    pub called_at: Instant,
+    /// Its turns are so far apart that no frame can be taken for one of the next.
+    is_unhurried: bool,
     pub is_wary: bool,
     /// See [`Outbound::is_awaited_by`].
     awaits_data: bool,
@@ -137,6 +142,8 @@ impl Member {
             given: None,
             unfinished_since: None,
             rests_until: Instant::ZERO,
+            called_at: NEVER,
+            is_unhurried: false,
             is_wary: false,
             awaits_data: false,
             has_knocked: false,
@@ -153,14 +160,23 @@ impl Member {
         self.meeting.is_some() || self.joining.is_some()
     }
 
+    /// Puts it on a roll call, unless it has an urgent turn coming or is unlikely to answer.
+    pub fn call_on(&mut self, now: Instant) {
+        let is_awake = self.vigil.failures == 0 && self.vigil.listens_at[Lane::Urgent as usize] <= now;
+        let has_turn = self.asked.is_some_and(|asked| asked.rank == Rank::Urgent || asked.is_lent);
+        self.called_at = if self.sound_meeting().is_some() && is_awake && !has_turn { now } else { NEVER };
+    }
+
     pub fn unseat(&mut self) {
+        self.called_at = NEVER;
         (self.meeting, self.joining, self.owed, self.asked, self.given) = (None, None, None, None, None);
     }
 
     /// By lane, from when it has had a claim.
     pub fn due(&self) -> [Instant; 2] {
         let (own, listens_at) = (self.own_due(), self.vigil.listens_at);
-        let mut due = std::array::from_fn(|lane| own[lane].max(listens_at[lane]));
+        let mut due: [Instant; 2] = std::array::from_fn(|lane| own[lane].max(listens_at[lane]));
+        due[Lane::Urgent as usize] = self.called_at.min(due[Lane::Urgent as usize]);
         let owed = self.owed.map(|owed| (owed.since, owed.rank));
         // A sleeper listens for the turn that it has asked for.
         let from = self.rests_until.max(if self.is_listening() { Instant::ZERO } else { listens_at[0] });
@@ -211,6 +227,7 @@ impl Member {
         source: &mut dyn Outbound,
     ) -> Option<Claim> {
         let (now, node) = (station.now, self.node);
+        self.is_unhurried = is_thrifty;
         let is_due = |member: &Self| lanes.iter().any(|lane| member.due()[*lane as usize] <= now);
         if is_due(self)
             && self.joining.is_none()
@@ -245,6 +262,9 @@ impl Member {
             turn_bytes: asked.map_or(0, |asked| asked.bytes),
             is_lent: asked.is_some_and(|asked| asked.is_lent),
         };
+        if self.called_at <= now {
+            (claim.turn_rank, claim.turn_bytes) = (Rank::Urgent, claim.turn_bytes.max(KNOCK_BYTES));
+        }
         if let Some(joining) = &self.joining {
             claim.entry_bytes += WELCOME_BYTES;
             claim.turn_entry_bytes += joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
@@ -305,8 +325,9 @@ impl Member {
             if self.asked.is_some_and(|asked| asked.due <= now) {
                 self.unfinished_since.get_or_insert(claim.turn_due);
             }
+            self.called_at = NEVER;
             let (was_answered, starts_afresh) =
-                (matches!(answer, Answer::Short(..) | Answer::Long(_)), answer != Answer::None);
+                (matches!(answer, Answer::Short(..) | Answer::Long(_)), answer != Answer::None && self.is_unhurried);
             self.given = Some(Given { asked, at: now, was_answered, starts_afresh, is_heard: false });
         }
         let welcome = self.joining.as_ref().map(|joining| {
@@ -352,6 +373,11 @@ impl Member {
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }
+    }
+
+    pub fn is_starving(&self, now: Instant) -> bool {
+        let asked = self.asked.filter(|asked| asked.rank != Rank::Urgent && self.vigil.failures == 0);
+        asked.is_some_and(|asked| asked.due + STARVING_AFTER < now)
     }
 
     /// Whether the answer that it is owed can go with the turn that it has booked.

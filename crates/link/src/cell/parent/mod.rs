@@ -7,6 +7,7 @@
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
 //! | `intake` | holding turns back while this node has a backlog |
 //! | `schedule` | who gets what |
+//! | `roll` | asking all for their alerts |
 //! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
 
@@ -16,6 +17,7 @@ mod hear;
 mod intake;
 mod member;
 mod pace;
+mod roll;
 mod schedule;
 mod thrift;
 
@@ -47,6 +49,8 @@ pub struct Parent {
     counter: u8,
     round: Option<Round>,
     pace: Pace,
+    /// No roll call begins before then.
+    roll_from: Instant,
     /// With the lane that it was drawn for, unless that was for a beacon.
     ticket: Option<(Ticket, Option<Lane>)>,
     /// Somebody who is joining lacks its certificate.
@@ -78,6 +82,11 @@ impl Parent {
     /// How many have a seat.
     pub fn crowd(&self) -> u32 {
         self.members.iter().filter(|member| member.is_seated()).count() as u32
+    }
+
+    /// Whether it had a crowd and few savings at its last call.
+    pub fn is_frugal(&self) -> bool {
+        self.pace.was_frugal
     }
 
     pub fn turn_within(&self, now: Instant) -> Duration {

@@ -44,6 +44,9 @@ pub struct Pace {
     gap: u32,
     /// The pause that its duty cycle asked for at the last call.
     pub for_duty: Duration,
+    pub was_frugal: bool,
+    /// How many calls in a row have been for something urgent.
+    pub urgent_calls: u8,
     /// The last call had no room for all claims, so others are as old as any that has failed.
     pub is_behind: bool,
     unasked: u32,
@@ -121,6 +124,11 @@ impl Pace {
         let wanted = LEAST_GAP + unasked * (unasked + 1);
         self.gap = wanted.max(self.gap * 3 / 4).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot())).max(LEAST_GAP);
         timing.slot() * self.gap
+    }
+
+    /// Nobody knocks during a roll call.
+    pub fn narrow_gap(&mut self) {
+        (self.gap, self.unasked) = (LEAST_GAP, 0);
     }
 
     /// The silence that the last round has had beyond its plan counts toward the next one's.

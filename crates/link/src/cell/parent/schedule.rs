@@ -14,6 +14,8 @@ const DATA_YIELDS: Duration = Duration::from_secs(40);
 /// otherwise pile up. A longer record is not cut below the second.
 const RIDER_BYTES: usize = 32;
 pub const LEAST_PART: usize = 48;
+/// A task has a signature.
+const LEAST_TASK_BYTES: usize = 100;
 const ANSWERS_BEFORE_TASKS: usize = 6;
 /// In a round with urgent turns, the others take no longer than this.
 const BESIDE_URGENT: Duration = Duration::from_secs(1);
@@ -110,6 +112,8 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     owed().take(ANSWERS_BEFORE_TASKS).for_each(|index| _ = raise(index, 0, 0));
     let has_room = has_room & urgent.iter().all(|&index| raise(index, usize::MAX, 0) || claims[index].data_bytes == 0);
     if !urgent.is_empty() {
+        let backlogs = Vec::from_iter(urgent.iter().copied().filter(|&index| claims[index].has_urgent_turn()));
+        room.lengthen(&backlogs, claims, &mut grants, timing);
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
         let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
         let frames = if others.first().is_some_and(|&index| claims[index].is_lent) { LEAST_LENT_FRAMES + 1 } else { 1 };
@@ -133,24 +137,23 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         let gives = if turn_bytes > 0 { &mut gives_turns } else { &mut gives_data };
         *gives = *gives && raise(index, data_bytes, turn_bytes);
     }
-    // A longer turn costs the call nothing.
-    for frames in (2..=MOST_FRAMES).take_while(|frames| timing.frame() * *frames as u32 <= LONGEST_TURN) {
-        for &index in order.iter().filter(|&&index| claims[index].turn_bytes > (frames - 1) * timing.frame_bytes) {
-            if grants[index].is_some_and(|grant: Grant| grant.turn.is_some()) {
-                room.raise(
-                    &claims[index],
-                    &mut grants[index],
-                    0,
-                    claims[index].turn_bytes.min(frames * timing.frame_bytes),
-                    timing,
-                );
-            }
-        }
-    }
+    room.lengthen(&order, claims, &mut grants, timing);
     grants
 }
 
 impl Room {
+    /// Shares out the rest of the round among backlogs that have a turn. A longer turn costs the call nothing.
+    fn lengthen(&mut self, order: &[usize], claims: &[Claim], grants: &mut [Option<Grant>], timing: &Timing) {
+        for frames in (2..=MOST_FRAMES).take_while(|frames| timing.frame() * *frames as u32 <= LONGEST_TURN) {
+            for &index in order.iter().filter(|&&index| claims[index].turn_bytes > (frames - 1) * timing.frame_bytes) {
+                if grants[index].is_some_and(|grant| grant.turn.is_some()) {
+                    let bytes = claims[index].turn_bytes.min(frames * timing.frame_bytes);
+                    self.raise(&claims[index], &mut grants[index], 0, bytes, timing);
+                }
+            }
+        }
+    }
+
     /// Raises a grant to so much, and returns whether there was room. Data may be cut short.
     fn raise(
         &mut self,
@@ -210,6 +213,17 @@ impl Claim {
     pub fn call_bytes(&self) -> usize {
         let has_turn = self.turn_bytes + self.data_bytes > 0;
         self.bytes_for(Grant { data_bytes: self.data_bytes, turn: has_turn.then_some(Size::at_least(0)) })
+    }
+
+    /// Leaves its urgent data for a later call.
+    pub fn yield_data(&mut self) {
+        if self.rank == Rank::Urgent {
+            (self.rank, self.due, self.data_bytes) = (self.turn_rank, self.turn_due, 0);
+        }
+    }
+
+    pub fn has_task(&self) -> bool {
+        self.rank == Rank::Urgent && self.data_bytes >= LEAST_TASK_BYTES
     }
 
     pub fn has_urgent_turn(&self) -> bool {
