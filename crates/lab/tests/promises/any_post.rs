@@ -1,6 +1,8 @@
 //! Messages for any post.
 
-use embermesh_api::{Outcome, Refusal, Reply, Request};
+use std::time::Duration;
+
+use embermesh_api::{Entry, Outcome, Read, Refusal, Reply, Request};
 use embermesh_bundle::Class::{Alert, Bulk, Reading, Task};
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{MessageId, NodeId};
@@ -346,4 +348,23 @@ fn a_stalled_post_does_not_count_as_unread_what_another_has_delivered() {
     assert_eq!(mesh.status(1).inbox_unread, 4);
     mesh.run_for(120.0);
     assert_eq!((mesh.delivered(2).len(), mesh.status(1).inbox_unread), (3, 1));
+}
+
+#[test]
+fn passing_what_another_post_has_delivered_passes_no_alert() {
+    let mut mesh = line();
+    let mut from = None;
+    let mut read = |mesh: &mut Harness, max_entries| {
+        let read = Read { from, max_entries, wait: Duration::ZERO };
+        let Reply::Inbox(page) = mesh.call(1, Request::ReadInbox(read)) else { panic!() };
+        from = Some(page.next);
+        page.items.into_iter().map(|(entry, _)| if let Entry::Message(one) = entry { one.id } else { panic!() })
+    };
+    mesh.act(1, [StopApplication]);
+    let mut send = |to, class| (mesh.send(3, to, class, b"smoke=41", DAY_S).unwrap(), mesh.run_for(1.0)).0;
+    let (first, readings, last) = (send(1, Alert), [(); 8].map(|()| send(ANY, Reading)), send(1, Alert));
+    mesh.run_for(1800.0);
+    assert_eq!(mesh.delivered(2), readings);
+    let had: Vec<_> = (0..10).flat_map(|_| read(&mut mesh, 3)).collect();
+    assert_eq!(had, [first, last]);
 }
