@@ -94,7 +94,7 @@ each of a chip's answers could take 5 ms, which is a whole frame. With a shorter
 stand-in, the same test took 48 s. While the stand-in lagged, nodes also warned of a neighbour from another fleet. The likely cause is a
 frame that was overwritten in the chip's buffer before it was read, which was not confirmed.
 
-CI's valley on MeshCore passed three times with rounds at `lora-sf7-500`, in 141 to 277 s. It now uses contention at
+CI's valley on MeshCore passed four times with rounds at `lora-sf7-500`, in 141 to 277 s. It now uses contention at
 `lora-sf6-500`, which takes about a minute.
 
 ## ARM
