@@ -40,6 +40,8 @@ pub struct Station {
     pub crowded_at: Option<Instant>,
     /// When it last heard a cell in which it has no part.
     pub rival_heard_at: Option<Instant>,
+    /// When it last heard of a round with a backlog, other than its own.
+    pub backlog_heard_at: Option<Instant>,
     /// When its last datagram will have left.
     pub sending_until: Instant,
     pub may_sleep: bool,
@@ -69,6 +71,7 @@ impl Station {
             listens_since: now,
             lag_raised_at: now,
             rival_heard_at: None,
+            backlog_heard_at: None,
             dice: ChaCha8Rng::from_rng(&mut own.dice),
             own,
         }
@@ -110,6 +113,13 @@ impl Station {
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.
     pub fn is_amid_rivals(&self) -> bool {
         self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) && self.floor.is_contended(self.now)
+    }
+
+    /// Takes the length of a round that another node has announced or asked for.
+    pub fn hear_round(&mut self, span: Duration) {
+        if span + self.timing.hold_step() >= self.timing.first_frame_within(self.timing.frame_bytes) {
+            self.backlog_heard_at = Some(self.now);
+        }
     }
 
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.

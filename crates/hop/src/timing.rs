@@ -15,6 +15,9 @@ pub const SYNC: Duration = Duration::from_millis(5);
 pub const PAUSE: Duration = Duration::from_millis(16);
 /// For the drift of two clocks within a round, and for a timer that is late.
 const SLACK: Duration = Duration::from_millis(1);
+/// No burst is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
+const LONGEST_BURST: Duration = Duration::from_millis(1600);
+const MOST_FRAMES: u32 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -36,6 +39,16 @@ impl Timing {
 
     pub fn frame(&self) -> Duration {
         self.airtime(self.frame_bytes)
+    }
+
+    /// How many full frames one sender may send in a row.
+    pub fn burst(&self) -> u32 {
+        steps_in(LONGEST_BURST, self.frame()).clamp(1, MOST_FRAMES)
+    }
+
+    /// From one call of a round's tail to the next.
+    pub fn stride(&self) -> Duration {
+        self.frame() + PAUSE.max(self.frame() / 7)
     }
 
     /// The least that keeps one turn from running into the next.
@@ -69,6 +82,11 @@ impl Timing {
     /// From the arrival of a frame to the end of a short call that answers it at once.
     pub fn answer(&self) -> Duration {
         SYNC + self.guard() + self.airtime(PLAIN_CALL_BYTES + KNOCK_BYTES)
+    }
+
+    /// From the arrival of a knock for so many bytes to that of the first frame in its turn, if that is given at once.
+    pub fn first_frame_within(&self, bytes: usize) -> Duration {
+        self.answer() + LAG + self.airtime(bytes.min(self.frame_bytes))
     }
 
     /// The longest from when a call is due until it has arrived.

@@ -10,6 +10,8 @@ use crate::timing::NEVER;
 
 /// A peer that is heard, and does not hear, is given up after so many tries.
 const MOST_TRIES: u8 = 28;
+/// One that is heard is not asked sooner than this whether their meeting stands.
+const LEAST_UNPROVEN: Duration = Duration::from_secs(30);
 
 /// What it takes to give up a silent peer. Both must be reached.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +33,7 @@ pub struct Vigil {
     check_at: Instant,
     /// The tries that have failed in a row, and those of them since the peer was heard.
     pub failures: u8,
+    failing_since: Instant,
     silent_tries: u8,
     silent_since: Instant,
 }
@@ -44,6 +47,7 @@ impl Vigil {
             listens_at: [Instant::ZERO; 2],
             check_at: NEVER,
             failures: 0,
+            failing_since: now,
             silent_tries: 0,
             silent_since: now,
         }
@@ -60,6 +64,7 @@ impl Vigil {
 
     /// A try that was made `at` that time has had no answer.
     pub fn handle_failure(&mut self, at: Instant) {
+        self.failing_since = if self.failures == 0 { at } else { self.failing_since };
         self.failures = self.failures.saturating_add(1);
         if self.heard_at <= at {
             self.silent_since = if self.silent_tries == 0 { at } else { self.silent_since };
@@ -83,12 +88,15 @@ impl Vigil {
 
     pub fn probe_at(&self) -> Instant {
         // A peer that is heard may have given up the meeting.
-        self.check_at.min(self.heard_at + self.usual_silence).min(self.proven_at + self.usual_silence.saturating_mul(2))
+        self.check_at
+            .min(self.heard_at + self.usual_silence)
+            .min(self.proven_at + self.usual_silence.saturating_mul(2).max(LEAST_UNPROVEN))
     }
 
     pub fn give_up_at(&self, patience: Patience) -> Instant {
         match self.failures {
-            MOST_TRIES.. => Instant::ZERO,
+            // On a quick modem with a long delay, they can all go before the first answer could have come.
+            MOST_TRIES.. => self.failing_since + patience.silence,
             _ if self.silent_tries >= patience.tries => self.silent_since + patience.silence,
             _ => NEVER,
         }

@@ -37,7 +37,10 @@ impl Child {
         let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
         let entry = call.entries.iter().find(|entry| Some(entry.seat) == self.seat);
         match entry {
-            Some(entry) => self.hear_entry(entry, station, &mut events),
+            Some(entry) => {
+                self.hear_entry(entry, station, &mut events);
+                entry.turn.is_none().then(|| self.hear_no_answer(call, bytes, station));
+            }
             None if welcome.is_some() => self.await_turn(station),
             None => self.hear_no_answer(call, bytes, station),
         }
@@ -123,7 +126,12 @@ impl Child {
                 events.extend(opened.records.into_iter().map(|(lane, bytes)| Event::Record(lane, bytes)));
                 events.extend(opened.note.leaves.then_some(Event::Over));
                 self.vigil.handle_answer(now);
-                self.promised = self.asking.handle_answer().unwrap_or(self.promised);
+                // An answer to the frame before a knock says nothing of that knock, and in a crowd no turn may come for long.
+                if !self.terms.books
+                    || self.meeting.as_ref().is_some_and(|it| it.has_flights() || it.unacknowledged() == 0)
+                {
+                    self.promised = self.asking.handle_answer().unwrap_or(self.promised);
+                }
                 (self.joining, self.disowned) = (None, 0);
                 if self.meeting.as_ref().is_some_and(|it| it.is_settled()) {
                     self.acknowledged_until = self.emptied_at;

@@ -24,6 +24,7 @@ impl Child {
             role: station.role,
             to: self.parent.node,
             is_in_turn: opening.round_ends.is_some(),
+            failures: self.vigil.failures.min(Join::MOST_FAILURES),
             hold: 0,
             jitter: Level::at_least(station.timing.jitter.as_millis() as u32),
             shows,
@@ -42,7 +43,7 @@ impl Child {
                 join = whole;
             }
         }
-        join.hold = self.hold(opening, length_of(&join), station);
+        join.hold = self.hold(opening, length_of(&join), 0, station);
         let datagram = station.join_seal.seal(&join.to_bytes());
         tracing::trace!(to = %self.parent.node, bytes = datagram.len(), join.is_in_turn, "join");
         self.note_sent(&datagram, join.hold, station);

@@ -64,6 +64,15 @@ pub enum Step {
     WaitUntil(Instant),
 }
 
+/// How a child leaves the channel to another cell. Its normal lane is shut meanwhile.
+#[derive(Clone, Copy)]
+pub struct Hushed {
+    /// It uses no turn before then.
+    pub silent_until: Instant,
+    /// The least window of its knocks.
+    pub window: u32,
+}
+
 pub struct Child {
     parent: Party,
     parents_role: Role,
@@ -102,6 +111,7 @@ pub struct Child {
     /// A task has come since its last frame.
     owes_receipt: bool,
     wish: Option<Wish>,
+    hushed: Option<Hushed>,
     forecast: Forecast,
     pub vigil: Vigil,
 }
@@ -154,6 +164,7 @@ impl Child {
             wary_until: Instant::ZERO,
             owes_receipt: false,
             wish: None,
+            hushed: None,
             forecast: Forecast::default(),
             vigil: Vigil::new(station.now),
         }
@@ -194,6 +205,13 @@ impl Child {
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.
     pub fn wake(&mut self, lane: Lane, by: Instant) {
         self.meeting.iter_mut().for_each(|meeting| meeting.wake(lane, by));
+    }
+
+    pub fn hush(&mut self, hushed: Option<Hushed>) {
+        if core::mem::replace(&mut self.hushed, hushed).is_some() != hushed.is_some() {
+            self.asking.redraw();
+        }
+        self.meeting.iter_mut().for_each(|meeting| meeting.shut(hushed.is_some()));
     }
 
     /// Call it after any other call, and when it says.

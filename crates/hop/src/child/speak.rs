@@ -34,7 +34,12 @@ impl Child {
         self.turn = None;
         // Two parents that cannot hear each other may have given it the same time.
         let is_sending = !turn.is_begun && now < station.sending_until;
-        if is_sending || now > turn.at + LATEST || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES)) {
+        let is_hushed = self.hushed.is_some_and(|hushed| now < hushed.silent_until);
+        if is_sending
+            || is_hushed
+            || now > turn.at + LATEST
+            || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES))
+        {
             return None;
         }
         if !turn.is_begun {
@@ -102,11 +107,11 @@ impl Child {
     /// Returns the frame, and whether another follows in its turn.
     fn write_frame(&mut self, opening: Opening, station: &mut Station, host: &mut impl Host) -> Option<(Said, bool)> {
         let (now, timing) = (station.now, station.timing);
-        // Twice the turn, so that a backlog's turns can double.
-        let ahead = 2 * (opening.bytes + opening.later_bytes).max(timing.frame_bytes);
+        // Enough to know whether the next turn should be a whole burst.
+        let ahead = opening.bytes + opening.later_bytes + timing.burst() as usize * timing.frame_bytes;
         let meeting = self.meeting.as_mut()?;
         Lane::ALL.into_iter().for_each(|lane| meeting.fill(lane, ahead, now, |out| host.pull(lane, out)));
-        let booking = self.booking(station, host);
+        let booking = self.booking(station, host).filter(|_| self.hushed.is_none());
         // What it needs next is not known until the frame is cut. A longer note may overrun a turn a little, but not the MTU.
         let is_full = opening.bytes + NOTE_BYTES > self.frame_bytes(station);
         let overhead =
@@ -144,7 +149,8 @@ impl Child {
         let is_ready = need.is_some_and(|need| need.after.is_zero());
         let need = self.with_wish(need, station);
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
-        let (goes_on, hold) = (goes_on && is_ready, self.hold(opening, sent, station));
+        let asked = need.filter(|_| is_ready).map_or(0, |need| need.size.bytes());
+        let (goes_on, hold) = (goes_on && is_ready, self.hold(opening, sent, asked, station));
         let note = Note { need, goes_on: goes_on || awaits_answer, is_wary: now < self.wary_until, leaves: false };
         let head =
             FrameHead { is_in_turn: opening.round_ends.is_some(), hold, to: self.parents_handle, from: station.handle };
@@ -154,10 +160,12 @@ impl Child {
         Some(((frame, need.map(|need| (now + need.after, need.rank))), goes_on))
     }
 
-    pub(super) fn hold(&self, opening: Opening, bytes: usize, station: &Station) -> Hold {
+    /// Outside a round, it lasts until the first frame of the turn that it has `asked` for would be heard.
+    pub(super) fn hold(&self, opening: Opening, bytes: usize, asked: usize, station: &Station) -> Hold {
         station.hold_for(match opening.round_ends {
             Some(end) => end - (station.now + station.timing.airtime(bytes)),
             None if self.terms.books => Duration::ZERO,
+            None if asked > 0 => station.timing.first_frame_within(asked),
             None => station.timing.answer(),
         })
     }

@@ -50,6 +50,10 @@ impl Asking {
         Self { ticket: None, window: 0, crowd: terms.crowd.get(), asked: None, failed: None }
     }
 
+    pub fn redraw(&mut self) {
+        self.ticket = None;
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.asked.is_some()
     }
@@ -107,7 +111,7 @@ impl Child {
         if ticket.is_none() {
             self.asking.window = self.window(rank, station);
         }
-        let at = station.contend(&mut ticket, self.asking.window);
+        let at = station.contend(&mut ticket, self.asking.window.max(self.hushed.map_or(0, |hushed| hushed.window)));
         self.asking.ticket = ticket.filter(|_| now < at).map(|ticket| (ticket, rank));
         if now < at {
             return Step::WaitUntil(at);

@@ -53,6 +53,8 @@ pub struct Meeting {
     due: [Instant; 2],
     /// The offset beyond which the urgent lane has only *talk*, which is no message and which none waits for.
     talk_from: u64,
+    /// The normal lane sends nothing.
+    is_shut: bool,
     streak: u8,
     /// The number of the last parcel. The first is 1.
     sent: u64,
@@ -102,6 +104,7 @@ impl Meeting {
             sending: Default::default(),
             due: [NEVER; 2],
             talk_from: 0,
+            is_shut: false,
             streak: 0,
             sent: 0,
             flights: Vec::new(),
@@ -122,10 +125,24 @@ impl Meeting {
     /// From when something that ranks with a lane should have gone. Talk ranks with the normal one.
     pub fn due(&self, lane: Lane) -> Instant {
         match (lane, self.is_pressing()) {
+            (Lane::Normal, _) if self.is_shut => NEVER,
             (_, true) => self.due[lane as usize],
             (Lane::Urgent, false) => NEVER,
             (Lane::Normal, false) => self.due[URGENT].min(self.due[NORMAL]),
         }
+    }
+
+    /// While the normal lane is shut, it pulls nothing, and what it has pulled does not count as waiting. Talk waits too.
+    pub fn shut(&mut self, is_shut: bool) {
+        self.is_shut = is_shut;
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.is_shut
+    }
+
+    fn is_open(&self, lane: Lane) -> bool {
+        lane == Lane::Urgent || !self.is_shut
     }
 
     /// Whether the urgent lane may have more than talk to send.
@@ -140,6 +157,9 @@ impl Meeting {
 
     /// Pulls records until more than `bytes` wait in the lane, or there are no more. `pull` says whether each is talk.
     pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, mut pull: impl FnMut(&mut Vec<u8>) -> bool) {
+        if !self.is_open(lane) {
+            return;
+        }
         let (sending, mut has_message) = (&mut self.sending[lane as usize], false);
         let base = sending.base();
         sending.fill(bytes as u64, &mut Vec::new(), |record| {
@@ -156,7 +176,7 @@ impl Meeting {
 
     /// The bytes that have been pulled, and are yet to be sent or to be sent again.
     pub fn waiting(&self, lane: Lane) -> usize {
-        self.sending[lane as usize].waiting() as usize
+        if self.is_open(lane) { self.sending[lane as usize].waiting() as usize } else { 0 }
     }
 
     /// How many of those in the normal lane, from its end, dittos can stand for.
@@ -167,6 +187,11 @@ impl Meeting {
     /// Whether all that has been sent is acknowledged.
     pub fn is_settled(&self) -> bool {
         self.sending.iter().all(SendLane::is_settled)
+    }
+
+    /// How many parcels have gone since the last that the peer is known to have had.
+    pub fn unacknowledged(&self) -> u64 {
+        self.sent - self.acknowledged
     }
 
     pub fn has_flights(&self) -> bool {
@@ -217,8 +242,8 @@ impl Meeting {
         let mut cut = Cut { ranges: [0..0, 0..0], is_settled: self.is_settled() };
         let mut room = room.saturating_sub(self.placing_bytes(lanes)) as u64;
         for lane in order(self.streak).into_iter().filter(|lane| lanes.contains(lane)) {
-            let sending = &mut self.sending[lane as usize];
-            if room > 0 && sending.waiting() > 0 && sending.has_work(WINDOW) {
+            let (is_waiting, sending) = (self.waiting(lane) > 0, &mut self.sending[lane as usize]);
+            if room > 0 && is_waiting && sending.has_work(WINDOW) {
                 let range = sending.take_pulled(room);
                 (room, self.streak) = (room - (range.end - range.start), streak_after(lane, self.streak));
                 cut.ranges[lane as usize] = range;
@@ -294,8 +319,10 @@ impl Meeting {
     pub fn fits_short_entry(&self, has_told_all: bool) -> Option<Brief> {
         let skipped = u8::try_from(self.sent - self.acknowledged).ok().filter(|it| *it <= Brief::MOST_SKIPPED)?;
         let is_known = self.is_in_step() || has_told_all && !self.has_flights() && !self.sending[NORMAL].has_holes();
-        (self.missed == 0 && is_known)
-            .then(|| Brief { ditto: self.signals.repeat_at(self.sending[NORMAL].base()), skipped })
+        (self.missed == 0 && is_known).then(|| Brief {
+            ditto: self.signals.repeat_at(self.sending[NORMAL].base()).filter(|_| !self.is_shut),
+            skipped,
+        })
     }
 
     /// Says that all of the peer's parcels have come. Ask [`Self::fits_short_entry`] first.

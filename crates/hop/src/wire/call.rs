@@ -63,6 +63,8 @@ pub struct Terms {
     pub guard: Level,
     /// The open slots between this round and the next call, or 0 if none is planned.
     pub gap: Level,
+    /// How many calls with only data follow the turns, as part of this round.
+    pub tail: Level,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,6 +145,10 @@ impl Terms {
         Duration::from_millis(100) * self.wait.get()
     }
 
+    pub fn tail(self, timing: &Timing) -> Duration {
+        timing.stride() * self.tail.get().min(timing.burst())
+    }
+
     pub fn guard(self) -> Duration {
         Duration::from_millis(self.guard.get().into())
     }
@@ -151,13 +157,16 @@ impl Terms {
 impl Wire for Terms {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.crowd.with_flag(self.books), self.pace.with_flag(self.is_behind)]);
-        (self.wait.with_flag(self.calls_roll), (self.guard, self.gap)).encode(out);
+        let has_tail = self.tail.get() > 0;
+        (self.wait.with_flag(self.calls_roll), (self.guard, self.gap.with_flag(has_tail))).encode(out);
+        has_tail.then(|| self.tail.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let [(crowd, books), (pace, is_behind), (wait, calls_roll), (guard, _), (gap, _)] =
+        let [(crowd, books), (pace, is_behind), (wait, calls_roll), (guard, _), (gap, has_tail)] =
             input.get::<[u8; Self::BYTES]>()?.map(Level::and_flag);
-        Ok(Self { crowd, books, pace, wait, is_behind, calls_roll, guard, gap })
+        let tail = optional(has_tail, input)?.unwrap_or_default();
+        Ok(Self { crowd, books, pace, wait, is_behind, calls_roll, guard, gap, tail })
     }
 }
 
@@ -173,7 +182,7 @@ impl Call {
     }
 
     pub fn round(&self, timing: &Timing) -> Duration {
-        self.turns(timing).last().map_or(Duration::ZERO, |(.., turn)| turn.end)
+        self.turns(timing).last().map_or(Duration::ZERO, |(.., turn)| turn.end) + self.terms.tail(timing)
     }
 }
 
@@ -183,6 +192,7 @@ impl fmt::Display for Call {
         let [pace, wait, guard, gap] =
             [self.terms.pace, self.terms.wait, self.terms.guard, self.terms.gap].map(Level::get);
         write!(f, "pace {pace} wait {wait} guard {guard} gap {gap}")?;
+        (self.terms.tail.get() > 0).then(|| write!(f, " tail {}", self.terms.tail.get())).transpose()?;
         self.beacon.iter().try_for_each(|_| write!(f, ", beacon"))?;
         self.welcomes.iter().try_for_each(|welcome| write!(f, ", node {} at {}", welcome.node, welcome.seat))?;
         self.entries.iter().try_for_each(|entry| {

@@ -25,6 +25,8 @@ pub struct Join {
     pub role: Role,
     pub to: NodeId,
     pub is_in_turn: bool,
+    /// How many of its tries have failed, up to [`Join::MOST_FAILURES`].
+    pub failures: u8,
     pub hold: Hold,
     /// Its modem's, in milliseconds.
     pub jitter: Level,
@@ -35,9 +37,15 @@ pub struct Join {
     pub offer: Option<Vec<u8>>,
 }
 
+impl Join {
+    pub const MOST_FAILURES: u8 = 7;
+}
+
 impl Wire for Join {
     fn encode(&self, out: &mut Vec<u8>) {
-        let flags = role_bits(self.role) | pack(2, [self.is_in_turn, self.certificate.is_some(), self.offer.is_some()]);
+        let flags = role_bits(self.role)
+            | pack(2, [self.is_in_turn, self.certificate.is_some(), self.offer.is_some()])
+            | self.failures << 5;
         ((self.from, self.to), ([flags, self.hold, self.shows, self.knows], self.jitter)).encode(out);
         self.certificate.iter().chain(&self.offer).for_each(|bytes| bytes.encode(out));
     }
@@ -47,6 +55,6 @@ impl Wire for Join {
         let ([is_in_turn, has_certificate, has_offer], role) = (unpack(2, flags), ROLES[usize::from(flags & 3)]);
         let certificate = has_certificate.then(|| input.get()).transpose()?;
         let offer = has_offer.then(|| input.get()).transpose()?;
-        Ok(Self { from, role, to, is_in_turn, hold, jitter, shows, knows, certificate, offer })
+        Ok(Self { from, role, to, is_in_turn, failures: flags >> 5, hold, jitter, shows, knows, certificate, offer })
     }
 }

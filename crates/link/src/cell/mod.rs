@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `parent` | seats, claims, and the calls that serve them |
 //! | `neighbours` | who is heard, whom to join, prices and liveness |
+//! | `hush` | leaving the channel to a carrier that is passing |
 //! | `receive`, `transmit` | one datagram in, and the choice of the next out |
 //! | `sleep` | keeping to sleepers' hours |
 //! | `casts` | making room for groups' files |
@@ -14,6 +15,7 @@
 
 mod casts;
 mod engine;
+mod hush;
 mod neighbours;
 mod parent;
 mod receive;
@@ -33,6 +35,7 @@ use embermesh_trust::Certificate;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use self::hush::Hush;
 use self::neighbours::Neighbours;
 use self::neighbours::beacons::{Beacons, SETTLED_PAUSE};
 use self::neighbours::price::clean_cost;
@@ -52,6 +55,7 @@ pub struct Cell {
     depth: Depth,
     neighbours: Neighbours,
     beacons: Beacons,
+    hush: Hush,
     parent: Parent,
     sleepers: Sleepers,
     /// Those of the neighbour that supplies it with a group's file.
@@ -112,6 +116,7 @@ impl Cell {
             neighbours: Neighbours::default(),
             beacons: Beacons::new(&mut station),
             station,
+            hush: Hush::default(),
             parent: Parent::default(),
             sleepers: Sleepers::default(),
             casting_turns: None,
@@ -137,6 +142,7 @@ impl Cell {
         if self.identity.has_banned(&certificate) || self.neighbours.is_better_elsewhere(peer) {
             return self.end_meeting(peer);
         }
+        tracing::debug!(%peer, "met");
         let (cost, min_round_trip) = (self.cost_to(peer), self.round_trip());
         self.events.push_back(Event::Up { peer, certificate: certificate.clone(), cost, min_round_trip });
         self.meetings
@@ -155,7 +161,10 @@ impl Cell {
     }
 
     fn announce_end(&mut self, peer: NodeId) {
-        self.events.extend(self.meetings.remove(&peer).map(|_| Event::Down { peer }));
+        if self.meetings.remove(&peer).is_some() {
+            tracing::debug!(%peer, "parted");
+            self.events.push_back(Event::Down { peer });
+        }
         self.neighbours.has_changed = true;
     }
 

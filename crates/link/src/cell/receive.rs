@@ -66,6 +66,7 @@ impl Cell {
     /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
     fn overhear(&mut self, to: Handle, hold: Hold) {
         let now = self.station.now;
+        self.station.hear_round(self.station.end_of(hold) - now);
         if !self.children.values().any(|child| child.parents_handle() == to) {
             self.station.rival_heard_at = Some(now);
         }
@@ -91,6 +92,8 @@ impl Cell {
             }
             join.is_in_turn.then(|| self.neighbours.hear_turn(to, &self.station));
             self.overhear(to, join.hold);
+            // A join takes several steps, each of which needs a gap.
+            self.station.backlog_heard_at = Some(now);
             return None;
         }
         self.neighbours.admit(me, (join.from, join.role), from, self.assumed_interval(), now)?;
@@ -117,6 +120,7 @@ impl Cell {
         if !self.is_above(self.station.handle_of(node)) {
             self.keep_out_of_round(call);
         }
+        self.station.hear_round(call.round(&self.station.timing));
         // Lent rounds cannot give way. Any other parent that takes bookings says when its next call will come.
         let is_lent = call.terms.books && call.terms.gap.get() == 0 && call.entries.iter().any(|it| it.turn.is_some());
         let is_full = self.neighbours.all.len() > FEW as usize && self.station.floor.load(now) > FULL;
@@ -127,6 +131,7 @@ impl Cell {
         self.parent.vigil_mut(node).into_iter().for_each(|vigil| vigil.hear(now));
         call.beacon.is_some().then(|| self.hear_beacon(call));
         self.follow_price(node);
+        self.heed_carrier(call);
         let is_invited = call.welcomes.iter().any(|welcome| welcome.node == me.node && welcome.answer.is_empty());
         if is_invited && !self.children.contains_key(&node) {
             if self.neighbours.is_better_elsewhere(node) {
@@ -178,7 +183,8 @@ impl Cell {
         let is_newcomer = self.neighbours.all[&node].heard_since == self.station.now;
         let is_looking = is_newcomer && (call.depth == CUT_OFF && self.depth == CUT_OFF || call.role.is_carrier());
         let is_met = self.meetings.contains_key(&node) || self.neighbours.is_better_elsewhere(node);
-        if !is_met && (self.depth.saturating_add(1) < call.depth || is_looking && !self.is_joining()) {
+        let will_join = self.joins_unasked(&self.neighbours.all[&node], self.depth);
+        if !is_met && !will_join && (self.depth.saturating_add(1) < call.depth || is_looking && !self.is_joining()) {
             self.answer_with_beacon();
         }
     }

@@ -57,10 +57,11 @@ impl Cell {
         self.follow_distance(source.distance(), duty);
         self.review_joins(source);
         self.keep_hours();
-        let (now, mut deadline) = (self.station.now, self.joins_reviewed_at);
+        self.follow_hush();
+        let (now, mut deadline) = (self.station.now, self.joins_reviewed_at.min(self.hush.deadline()));
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
-        let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender());
+        let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
         self.parent.follow_backlog(backlog, &self.station.timing);
@@ -133,7 +134,9 @@ impl Cell {
 
     /// The hub in whose turns this relay holds its rounds, while their channel is too busy for it to find open time.
     fn lender(&self) -> Option<NodeId> {
-        let is_hub = |node| self.neighbours.all.get(node).is_some_and(|it| it.role != Role::Sensor);
+        let is_hub = |node| {
+            self.neighbours.all.get(node).is_some_and(|it| it.role != Role::Sensor && !it.is_passing(self.station.now))
+        };
         let mut lenders = self
             .children
             .iter()
@@ -170,7 +173,8 @@ impl Cell {
     }
 
     fn call(&mut self, is_beacon_due: bool, lent: Option<Lent>, duty: &Duty, source: &mut dyn Outbound) -> Step {
-        let pause = is_beacon_due.then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
+        let pause = (is_beacon_due && self.parent.can_beacon())
+            .then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
         let beacon = pause.map(|pause| Beacon {
             interval: Level::tenths(pause + self.own_period()),
             banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),

@@ -14,9 +14,11 @@ use crate::ip::FEW;
 
 /// These are in frames. The pause starts at the first after any news, and doubles up to one of the others.
 const FIRST_PAUSE: u32 = 24;
-const CARRIERS_PAUSE: u32 = 96;
 const CUT_OFF_PAUSE: u32 = 64;
 pub const SETTLED_PAUSE: u32 = 1000;
+/// A carrier's is always this, since a contact begins with its next call. It takes about 1% of the air.
+const CARRIERS_PAUSE: u32 = 16;
+const LEAST_CARRIERS_PAUSE: Duration = Duration::from_millis(500);
 const LEAST_FIRST_PAUSE: Duration = Duration::from_secs(1);
 /// A sensor that has just started listens for about this long, and one with no route pauses for as long at least.
 const LISTENING: Duration = Duration::from_secs(15);
@@ -34,7 +36,7 @@ pub struct Beacons {
 
 impl Beacons {
     pub fn new(station: &mut Station) -> Self {
-        let listening = LISTENING.min(station.timing.frame() * CARRIERS_PAUSE);
+        let listening = LISTENING.min(station.timing.frame() * 4 * FIRST_PAUSE);
         let wait = if station.role == Role::Sensor { listening } else { station.timing.frame() / 4 };
         Self { at: station.now + wait.mul_f32(station.dice.random_range(0.5..1.5)), doublings: 0, answer_at: None }
     }
@@ -67,16 +69,16 @@ impl Beacons {
     pub fn pause(&self, depth: Depth, crowd: u32, duty: &Duty, station: &Station) -> Duration {
         let (frame, first) = (station.timing.frame(), (station.timing.frame() * FIRST_PAUSE).max(LEAST_FIRST_PAUSE));
         let longest = match station.role {
-            role if role.is_carrier() => frame * CARRIERS_PAUSE,
+            role if role.is_carrier() => LEAST_CARRIERS_PAUSE.max(frame * CARRIERS_PAUSE),
             _ if depth == CUT_OFF => LISTENING.max(frame * CUT_OFF_PAUSE),
-            _ => frame * SETTLED_PAUSE,
+            _ => first.max(frame * SETTLED_PAUSE),
         };
         // A crowd of sensors takes no more of the air than a few would.
         let sharing =
             if station.role == Role::Sensor { crowd.div_ceil(if depth == CUT_OFF { FEW } else { 2 * FEW }) } else { 1 };
         let affordable = duty.time_to_earn(station.timing.airtime(USUAL_BYTES)) * EARNINGS_PART;
         let affordable = affordable.mul_f32(if depth == CUT_OFF { duty.spent_share(station.now) } else { 1.0 });
-        (first.saturating_mul(1 << self.doublings.min(16)).min(longest.max(first)) * sharing.max(1)).max(affordable)
+        (first.saturating_mul(1 << self.doublings.min(16)).min(longest) * sharing.max(1)).max(affordable)
     }
 
     /// One has gone, and has promised the next within a `pause`.

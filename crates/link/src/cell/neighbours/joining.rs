@@ -18,6 +18,8 @@ use crate::engine::Elsewhere;
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
 const MOST_DOUBLINGS: u8 = 5;
+/// A carrier that has so many children is joined only by sensors that have no other way out.
+const CARRIERS_CROWD: u32 = 16;
 /// A join that has been put off is considered again after this long.
 const REVIEW: Duration = Duration::from_secs(10);
 
@@ -38,8 +40,12 @@ impl Cell {
             self.station.floor.was_contended(now) || depth == CUT_OFF && now < self.neighbours.expects_route_until;
         let is_content = depth != CUT_OFF && !source.lacks_second_disk();
         let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
-        let can_wait =
-            |it: &Neighbour| (is_untimely || is_needless(it)) && it.depth_offered() >= depth && it.role == Role::Sensor;
+        let is_stranded = |it: &Neighbour| it.depth == CUT_OFF && self.station.role == Role::Post;
+        let can_wait = |it: &Neighbour| {
+            (is_untimely && !is_stranded(it) || is_needless(it))
+                && it.depth_offered() >= depth
+                && it.role == Role::Sensor
+        };
         let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
         // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };
@@ -81,12 +87,25 @@ impl Cell {
         (self.station.role == Role::Sensor, self.station.own.party.node) < (role == Role::Sensor, node)
     }
 
+    /// Whether this is a sensor that should join that carrier unasked, since it may be gone before either end could choose.
+    pub(in crate::cell) fn joins_unasked(&self, neighbour: &Neighbour, depth: Depth) -> bool {
+        let is_another = |node: &NodeId| {
+            *node != neighbour.party.node && self.neighbours.all.get(node).is_some_and(|it| it.role.is_carrier())
+        };
+        neighbour.role.is_carrier()
+            && self.station.role == Role::Sensor
+            && (neighbour.terms.crowd.get() < CARRIERS_CROWD
+                || depth == CUT_OFF && !self.children.keys().any(is_another))
+    }
+
     /// `depth` is what this node has, or will have from those that it has met.
     fn has_use_for(&self, neighbour: &Neighbour, depth: Depth) -> bool {
         let node = neighbour.party.node;
         let elsewhere = self.neighbours.elsewhere.get(&node);
-        let is_passing = neighbour.role.is_carrier() && self.station.role == Role::Sensor && depth == CUT_OFF;
-        let is_of_use = neighbour.is_wanted || neighbour.depth_offered() < depth || is_passing || elsewhere.is_some();
+        let is_of_use = neighbour.is_wanted
+            || neighbour.depth_offered() < depth
+            || self.joins_unasked(neighbour, depth)
+            || elsewhere.is_some();
         is_of_use
             && elsewhere != Some(&Elsewhere::Better)
             && !self.meetings.contains_key(&node)

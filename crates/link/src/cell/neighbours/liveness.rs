@@ -20,6 +20,8 @@ const MISSED_IF_WATCHED: f32 = 2.1;
 /// the second of these times. Both are in frames.
 const LEAST_FIXED_SILENCE: u32 = 400;
 const CARRIERS_SILENCE: u32 = 72;
+/// A carrier's beacons are close together, and a jam or another cell's round can take several in a row.
+const LEAST_CARRIERS_SILENCE: Duration = Duration::from_secs(3);
 /// A silent peer is given up after so many tries, over so many frames and so long at least.
 const TRIES: u8 = 9;
 /// Fewer will do if one end can move, or if the peer has a crowd, which would have made it call.
@@ -50,7 +52,9 @@ impl Cell {
             // A meeting that has lasted will last.
             let crowded = frame * CARRIERS_SILENCE * (1 + self.meetings.len() as u32 / FEW);
             silence = silence.min(crowded.max(LEAST_SILENCE).max((self.station.now - met.opened_at) / 4));
-        } else if !neighbour.role.is_carrier() {
+        } else if neighbour.role.is_carrier() {
+            silence = silence.max(LEAST_CARRIERS_SILENCE);
+        } else {
             silence = silence.max(frame * LEAST_FIXED_SILENCE);
         }
         let silence = silence.max(self.channel.time_to_earn(frame) * 4);

@@ -34,6 +34,8 @@ const REPEATS_WITHIN: Duration = Duration::from_secs(3);
 const NEWS_WITHIN: (Duration, u32) = (Duration::from_secs(5), 40);
 /// In frames, from when a neighbour joins a hub.
 const ROUTE_WITHIN: u32 = 160;
+/// A neighbour that is heard again within this time has not been away.
+const SHORT_SILENCE: Duration = Duration::from_secs(30);
 
 pub struct Neighbour {
     pub party: Party,
@@ -46,6 +48,8 @@ pub struct Neighbour {
     counter: Option<(u8, Instant)>,
     pub heard_at: Instant,
     pub heard_since: Instant,
+    /// The same, but a short silence does not count.
+    pub came_at: Instant,
     pub beaconed_at: Option<Instant>,
     /// Until its next beacon.
     pub interval: Duration,
@@ -115,6 +119,7 @@ impl Neighbours {
             counter: None,
             heard_at: Instant::ZERO,
             heard_since: now,
+            came_at: now,
             beaconed_at: None,
             interval: Duration::ZERO,
             banner: Vec::new(),
@@ -131,6 +136,9 @@ impl Neighbours {
         if neighbour.party != party {
             (neighbour.former, neighbour.counter) = (Some(neighbour.party), None);
             (neighbour.depth, neighbour.shunned_until, neighbour.setbacks) = (CUT_OFF, now, 0);
+        }
+        if now > neighbour.heard_at + SHORT_SILENCE.max(neighbour.interval * 9 / 4) {
+            neighbour.came_at = now;
         }
         if !neighbour.is_fresh(now) {
             (neighbour.heard_since, neighbour.interval, neighbour.counter) = (now, interval, None);

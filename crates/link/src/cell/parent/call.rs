@@ -12,6 +12,7 @@ use embermesh_hop::wire::{Answer, Beacon, Call, Depth, FAR_SEATS, Level, PLAIN_C
 use super::due::LEAST_CALL_BYTES;
 use super::pace::{CROWD, Pace};
 use super::schedule::{ACKNOWLEDGING_TURN, Claim, Room, rest, schedule};
+use super::tail::head_of;
 use super::{Parent, Round, thrift};
 use crate::duty::Duty;
 use crate::{Lane, Outbound};
@@ -49,6 +50,10 @@ impl Parent {
     /// Call it once [`Self::call_at`] has come. There may turn out to be nothing to say.
     pub fn call(&mut self, heading: Heading, duty: &Duty, station: &mut Station, source: &mut dyn Outbound) -> Step {
         let (now, timing, crowd) = (station.now, station.timing, self.crowd());
+        if self.tail.is_some() {
+            let call = self.call_in_tail(duty, station, source);
+            return call.map_or(Step::WaitUntil(now), |call| Step::Sent(self.send(&call, false, station)));
+        }
         let is_crowd = Pace::is_crowd(crowd, station) || crowd >= CROWD && duty.left(now).is_some();
         let books = is_crowd || heading.lent.is_some();
         let affordable =
@@ -94,7 +99,7 @@ impl Parent {
                 is_behind: owed(&claims) < all_owed,
                 ..Terms::default()
             },
-            certificate: (self.shows_certificate && heading.beacon.is_none()).then(|| station.own.certificate.clone()),
+            certificate: self.shows_certificate.then(|| station.own.certificate.clone()),
             beacon: heading.beacon,
             disowned: self.disowned.names.clone(),
             welcomes: Vec::new(),
@@ -126,7 +131,15 @@ impl Parent {
             guard,
             acknowledging_turn: ACKNOWLEDGING_TURN,
             byte: None,
+            tail: Duration::ZERO,
         };
+        if (station.role.is_carrier() || !books) && !self.pace.is_thrifty() {
+            room.shorten(&claims, pause, &timing);
+        }
+        let has_air = !self.pace.is_thrifty()
+            && affordable[Lane::Normal as usize] >= 2 * timing.burst() as usize * timing.frame_bytes;
+        let waiting = seats.iter().copied().zip(&claims).filter(|_| has_air && heading.lent.is_none());
+        let tail = self.plan_tail(waiting, &mut room, station, source);
         if self.pace.is_thrifty() && heading.lent.is_none() {
             let is_alone = station.rival_heard_at.is_none_or(|at| at + RIVALS_REMEMBERED < now);
             let span = if is_alone { (self.pace.for_duty / 3).min(AMPLE_ROUND) } else { Duration::ZERO };
@@ -155,7 +168,8 @@ impl Parent {
         }
         call.terms.calls_roll = self.is_calling_roll();
         let is_empty = call.entries.is_empty() && call.welcomes.is_empty();
-        if call_bytes.is_none() || is_empty && call.beacon.is_none() && self.disowning_at() > now {
+        let is_empty = is_empty && call.beacon.is_none() && call.certificate.is_none();
+        if call_bytes.is_none() || is_empty && self.disowning_at() > now {
             // What waits is too long for what the duty cycle has in hand.
             let retry_at = if all_claims == 0 && call_bytes.is_some() { now } else { now + pause.max(timing.frame()) };
             let held = usize::from(!is_urgent && call_bytes.is_some());
@@ -167,6 +181,8 @@ impl Parent {
             oldest = oldest.min(self.due()[Lane::Normal as usize]);
             call.terms.is_behind = true;
         }
+        call.terms.tail = room.tail_of(&call, tail, &timing);
+        let is_full = is_full || self.has_burst(&call, &timing) && !self.pace.is_thrifty();
         // A call that is full costs as little for each child as any can. So the next waits only until it can be as long.
         let wanted = (fixed + claims.iter().map(Claim::call_bytes).sum::<usize>()).min(timing.frame_bytes);
         let both = timing.airtime(CallSeal::OVERHEAD + call.to_bytes().len()) + timing.airtime(wanted);
@@ -208,20 +224,23 @@ impl Parent {
     }
 
     /// The most bytes that so many entries spend on passing over seats, beyond what their claims allow for.
-    fn far_steps(&self, entries: usize) -> usize {
+    pub(super) fn far_steps(&self, entries: usize) -> usize {
         let seats = self.members.len();
         seats / 128 + if seats <= MANY_SEATS { entries.min(seats / FAR_SEATS) } else { 0 }
     }
 
+    pub(super) fn is_lent(&self, seat: Seat) -> bool {
+        self.members[usize::from(seat)].given.is_some_and(|given| given.asked.is_lent)
+    }
+
     /// Says how the round is timed, and when the next call will come. Returns how long after this one that is.
     fn time_round(&mut self, call: &mut Call, pause: Duration, guard: Duration, station: &Station) -> Duration {
-        let is_lent = |seat| self.members[usize::from(seat)].given.is_some_and(|given| given.asked.is_lent);
         let (timing, turns) = (
             &station.timing,
-            Vec::from_iter(call.entries.iter().filter_map(|entry| Some((entry.turn?, is_lent(entry.seat))))),
+            Vec::from_iter(call.entries.iter().filter_map(|entry| Some((entry.turn?, self.is_lent(entry.seat))))),
         );
         let airtime = timing.airtime(CallSeal::OVERHEAD + call.to_bytes().len());
-        let mut gap = self.pace.take_gap(call.terms.books, timing);
+        let mut gap = self.pace.take_gap(call.terms.books, timing).max(self.gap_for_others(call, airtime, station));
         if turns.is_empty() && !call.terms.books {
             (gap, call.terms.crowd) =
                 (Duration::ZERO, if call.terms.crowd.get() > 2 { call.terms.crowd } else { Level::default() });
@@ -244,19 +263,27 @@ impl Parent {
         let (now, timing, datagram) = (station.now, station.timing, station.call_seal.seal(&call.to_bytes()));
         tracing::trace!(bytes = datagram.len(), %call);
         let seats = Vec::from_iter(call.turns(&timing).map(|(seat, ..)| seat));
+        let tail = call.terms.tail(&timing);
         let follows = if seats.is_empty() {
-            if is_lent { timing.guard() + PAUSE } else { Duration::ZERO }
+            if is_lent { timing.guard() + PAUSE } else { tail }
         } else {
             timing.guard() + if is_lent { LAG } else { timing.lag } + call.round(&timing)
         };
         station.send(datagram.len(), follows);
-        if !is_lent && (!seats.is_empty() || datagram.len() > LEAST_CALL_BYTES + PLAIN_CALL_BYTES) {
+        let is_in_tail = seats.is_empty() && !tail.is_zero();
+        if !is_lent && !is_in_tail && (!seats.is_empty() || datagram.len() > LEAST_CALL_BYTES + PLAIN_CALL_BYTES) {
             station.rest_after(timing.airtime(datagram.len()) + follows);
         }
-        self.round =
-            Some(Round { ends_at: now + timing.airtime(datagram.len()) + follows, is_timed: false, is_lent, seats });
+        self.round = Some(Round {
+            ends_at: now + timing.airtime(datagram.len()) + (follows - tail),
+            tail: (!seats.is_empty() && !tail.is_zero()).then(|| head_of(call)),
+            is_timed: false,
+            is_lent,
+            seats,
+        });
         (self.counter, self.shows_certificate) = (call.counter, self.shows_certificate && call.certificate.is_none());
-        if !std::mem::take(&mut self.disowned.names).is_empty() {
+        if !call.disowned.is_empty() {
+            self.disowned.names.clear();
             self.disowned.due = now + timing.frame() * (DISOWNING_APART << self.disowned.calls.min(MOST_DOUBLINGS));
             self.disowned.calls += 1;
         }

@@ -32,10 +32,17 @@ impl Parent {
                 round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(pause, station)).count();
             if !round.seats.is_empty() && !round.is_lent {
                 station.handle_outcome(2 * heard >= round.seats.len());
+                self.bursts.handle_outcome(2 * heard >= round.seats.len(), station);
             }
             let chances =
                 round.seats.iter().filter_map(|seat| self.members[usize::from(*seat)].last_chance(station.now));
             self.pace.end_round(round.ends_at, chances.min().unwrap_or(NEVER));
+            match round.tail {
+                // With few frames, another cell may be at work, and has not been told to keep quiet.
+                Some(_) if 2 * heard < round.seats.len() => station.floor.amend(station.now, station.now),
+                Some(call) => self.tail = Some((round.ends_at, call)),
+                None => {}
+            }
         }
         self.round.as_ref().map(|round| round.ends_at)
     }
@@ -43,8 +50,8 @@ impl Parent {
     /// When it may call, if it has a reason to. A beacon is one from `beacon_at`, and then draws among so many slots.
     pub fn call_at(&mut self, (beacon_at, window): (Instant, u32), duty: &Duty, station: &mut Station) -> Instant {
         let now = station.now;
-        if let Some(ends_at) = self.close_round(station) {
-            return ends_at;
+        if let Some(at) = self.close_round(station).or(self.tail_at()) {
+            return at;
         }
         let allowed = duty.allowed(station.timing.airtime(LEAST_CALL_BYTES));
         let rested_at = Lane::ALL.map(|lane| station.rested_at(lane));
@@ -70,13 +77,14 @@ impl Parent {
         }
         let has_waited = now < station.floor.free_at();
         let window = match station.role {
+            _ if let Some(hushed) = self.hushed => window.max(hushed),
             _ if !is_for_work => window.max(station.strain),
             Role::Sensor if lane == Some(Lane::Urgent) => {
                 let window = (station.strain / 4).max(WINDOW * u32::from(has_waited));
                 window.min(station.floor.slots_within(URGENT_WITHIN, now).max(2))
             }
             Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
-            _ => station.strain / 16,
+            _ => (station.strain / 16).max(self.bursts.window),
         };
         let mut ticket = self.ticket.filter(|(_, drawn_for)| *drawn_for == lane).map(|(ticket, _)| ticket);
         let at = station.contend(&mut ticket, window);

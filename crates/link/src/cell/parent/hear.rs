@@ -66,7 +66,11 @@ impl Parent {
             if !head.is_in_turn {
                 self.pace.heard_repeat(arrival.skipped);
             }
-            self.follow_hold(head.is_in_turn, head.hold, station);
+            match head.is_in_turn && arrival.is_late {
+                // Its hold is that of an earlier round.
+                true => self.pace.heard(true, now + SYNC),
+                false => self.follow_hold(head.is_in_turn, head.hold, station),
+            }
             return Some(arrival);
         }
         if !is_repeat && self.disowned.names.len() < MOST_DISOWNED {
@@ -123,7 +127,10 @@ impl Parent {
             member.back_off(station);
         }
         self.shows_certificate |= join.knows != certificate_name(&station.own.certificate);
-        self.follow_hold(join.is_in_turn, join.hold, station);
+        match join.is_in_turn {
+            true => self.follow_hold(true, join.hold, station),
+            false => self.pace.heard_join(join.failures, now + SYNC),
+        }
     }
 
     /// Gives a node a seat and a turn in which to join, though it has not knocked.
@@ -153,7 +160,8 @@ impl Parent {
     fn follow_hold(&mut self, is_in_turn: bool, hold: Hold, station: &mut Station) {
         self.pace.heard(is_in_turn, station.now + SYNC);
         if let Some(round) = self.round.as_mut().filter(|_| is_in_turn) {
-            let told = station.end_of(hold);
+            let tail = round.tail.as_ref().map_or(Duration::ZERO, |call| call.terms.tail(&station.timing));
+            let told = station.now + (station.end_of(hold) - station.now).saturating_sub(tail);
             round.ends_at = match hold {
                 Hold::MAX => round.ends_at.max(told),
                 _ if std::mem::replace(&mut round.is_timed, true) => round.ends_at.min(told),
@@ -162,7 +170,7 @@ impl Parent {
             if round.is_lent {
                 round.ends_at = round.ends_at.max(self.pace.synced_at);
             } else {
-                station.floor.amend(station.now, round.ends_at);
+                station.floor.amend(station.now, round.ends_at + tail);
             }
         }
     }

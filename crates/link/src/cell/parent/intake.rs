@@ -51,7 +51,7 @@ impl Parent {
 
     /// The wait that its calls announce for the turns that it holds back.
     pub(super) fn held_for(&self, now: Instant) -> Duration {
-        if !self.intake.is_held {
+        if !self.intake.is_held && self.hushed.is_none() {
             return Duration::ZERO;
         }
         self.members.iter().filter_map(|member| Some(now - member.asked?.due)).fold(HELD_FROM, Duration::max)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::handshake::Agreement;
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
@@ -26,8 +26,8 @@ const PUT_OFF_FOR: Duration = Duration::from_secs(35);
 const LATE_AFTER: Duration = Duration::from_secs(28);
 /// In bytes.
 const FEW_SIGNALS: usize = 9;
-/// What a welcome takes beside its answer, at most.
-const WELCOME_BYTES: usize = 9;
+/// What a welcome takes beside its node, its seat and its answer.
+const WELCOME_BYTES: usize = 2;
 
 pub struct Member {
     pub node: NodeId,
@@ -205,7 +205,8 @@ impl Member {
 
     /// The turn that it has asked for, unless that is held back.
     pub fn turn(&self) -> Option<Asked> {
-        self.asked.filter(|asked| !self.is_held || asked.rank == Rank::Urgent || self.joining.is_some())
+        let is_held = self.is_held || self.meeting.as_ref().is_some_and(|it| it.is_shut());
+        self.asked.filter(|asked| !is_held || asked.rank == Rank::Urgent || self.joining.is_some())
     }
 
     fn is_listening(&self) -> bool {
@@ -256,6 +257,7 @@ impl Member {
             turn_entry_bytes: 1,
             is_owed: self.owed.is_some(),
             is_awaited: false,
+            is_joining: self.joining.is_some(),
             is_repeat: self.vigil.failures > 0,
             data_bytes: 0,
             data_entry_bytes: 0,
@@ -266,8 +268,9 @@ impl Member {
             (claim.turn_rank, claim.turn_bytes) = (Rank::Urgent, claim.turn_bytes.max(KNOCK_BYTES));
         }
         if let Some(joining) = &self.joining {
-            claim.entry_bytes += WELCOME_BYTES;
-            claim.turn_entry_bytes += joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
+            // The welcome names its seat, and needs an entry only for a turn.
+            claim.entry_bytes += WELCOME_BYTES + self.node.to_bytes().len();
+            claim.turn_entry_bytes += entry_bytes + joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
         } else if let Some(meeting) = &self.meeting {
             let long = 2 + PARCEL_OVERHEAD + meeting.placing_bytes(lanes);
             claim.data_due = meeting.due(Lane::Normal).min(meeting.due(Lane::Urgent)).min(now);
@@ -294,6 +297,18 @@ impl Member {
             claim.entry_bytes += 1 + self.farewell.as_ref().map_or(0, Vec::len);
         }
         Some(claim)
+    }
+
+    /// Until more than so many bytes wait in each of these lanes.
+    pub fn pull(&mut self, bytes: usize, lanes: &[Lane], now: Instant, source: &mut dyn Outbound) {
+        if let Some(meeting) = self.meeting.as_mut().filter(|_| self.joining.is_none()) {
+            lanes.iter().for_each(|&lane| {
+                meeting.fill(lane, bytes, now, |out| {
+                    source.pull(self.node, lane, out);
+                    source.is_talk(out)
+                })
+            });
+        }
     }
 
     pub fn serve(

@@ -10,7 +10,9 @@
 //! | `roll` | asking all for their alerts |
 //! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
+//! | `backlog`, `tail` | bursts of frames, and of calls that hold only data |
 
+mod backlog;
 mod call;
 mod due;
 mod hear;
@@ -19,6 +21,7 @@ mod member;
 mod pace;
 mod roll;
 mod schedule;
+mod tail;
 mod thrift;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,8 +31,9 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_hop::floor::Ticket;
 use embermesh_hop::station::Station;
 use embermesh_hop::vigil::Vigil;
-use embermesh_hop::wire::{Handle, Note, Rank, Seat, ShortTag};
+use embermesh_hop::wire::{Call, Handle, Note, Rank, Seat, ShortTag};
 
+use self::backlog::Bursts;
 pub use self::call::{Heading, Lent};
 use self::intake::Intake;
 use self::member::{Member, Owed, Reply};
@@ -48,6 +52,8 @@ pub struct Parent {
     handles: BTreeSet<(Handle, Seat)>,
     counter: u8,
     round: Option<Round>,
+    /// When the next call of the round's tail is due, and the head of the last.
+    tail: Option<(Instant, Call)>,
     pace: Pace,
     /// No roll call begins before then.
     roll_from: Instant,
@@ -57,11 +63,16 @@ pub struct Parent {
     shows_certificate: bool,
     disowned: Disowned,
     intake: Intake,
+    bursts: Bursts,
+    /// While it is hushed, the least window of its calls.
+    hushed: Option<u32>,
 }
 
 struct Round {
-    /// In terms of when frames arrive here.
+    /// When its turns end, in terms of when frames arrive here.
     ends_at: Instant,
+    /// The head of its call, if a tail follows them.
+    tail: Option<Call>,
     /// A frame has shown when the call went, which the modem may have held back.
     is_timed: bool,
     /// It is held inside a turn.
@@ -96,6 +107,11 @@ impl Parent {
     /// Whether it takes bookings, and has given a seat to a node with this handle.
     pub fn books_for(&self, handle: Handle) -> bool {
         self.handles.range((handle, 0)..=(handle, Seat::MAX)).next().is_some() && self.crowd() >= pace::CROWD
+    }
+
+    /// Whether its next call has room for a beacon.
+    pub fn can_beacon(&self) -> bool {
+        !self.shows_certificate && !self.has_tail()
     }
 
     pub fn is_joining(&self, node: NodeId) -> bool {
@@ -146,6 +162,14 @@ impl Parent {
         if let Some(meeting) = self.member_mut(node).and_then(|member| member.meeting.as_mut()) {
             meeting.wake(lane, by);
         }
+    }
+
+    /// With a window, it serves only the urgent lanes, and the answers that it owes.
+    pub fn hush(&mut self, window: Option<u32>) {
+        if std::mem::replace(&mut self.hushed, window).is_some() != window.is_some() {
+            self.ticket = None;
+        }
+        self.members.iter_mut().filter_map(|member| member.meeting.as_mut()).for_each(|it| it.shut(window.is_some()));
     }
 
     /// Ends any meeting or handshake with a node.

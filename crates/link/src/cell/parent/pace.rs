@@ -31,6 +31,8 @@ const LONGEST_ROUND: Duration = Duration::from_secs(6);
 const LONGEST_GAP: Duration = Duration::from_millis(1700);
 /// The gap after a round is so many slots at least.
 const LEAST_GAP: u32 = 2;
+/// At best, one slot in about this many brings a knock.
+const SLOTS_A_KNOCK: u32 = 3;
 
 #[derive(Default)]
 pub struct Pace {
@@ -50,6 +52,9 @@ pub struct Pace {
     /// The last call had no room for all claims, so others are as old as any that has failed.
     pub is_behind: bool,
     unasked: u32,
+    /// The same two for joins.
+    join_gap: u32,
+    joiners: u32,
     /// The time that frames have left unused in their turns, since the last call.
     pub slack: Duration,
 }
@@ -64,13 +69,18 @@ impl Pace {
         self.unasked += lost.saturating_sub(1).min(3);
     }
 
+    /// A joiner has knocked, after so many `failures`.
+    pub fn heard_join(&mut self, failures: u8, synced_at: Instant) {
+        (self.joiners, self.synced_at) = (self.joiners + 1 + u32::from(failures.min(3)), synced_at);
+    }
+
     /// Whether a duty cycle makes the bytes of its calls dearer than the channel's time.
     pub fn is_thrifty(&self) -> bool {
         self.for_duty >= ROUND / 3
     }
 
     pub fn is_answering(&self, now: Instant) -> bool {
-        self.unasked > 0 && now <= self.synced_at + SYNC
+        self.unasked + self.joiners > 0 && now <= self.synced_at + SYNC
     }
 
     /// It fades more slowly than time passes, since what was pulled before a wait is sent after it.
@@ -124,6 +134,13 @@ impl Pace {
         let wanted = LEAST_GAP + unasked * (unasked + 1);
         self.gap = wanted.max(self.gap * 3 / 4).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot())).max(LEAST_GAP);
         timing.slot() * self.gap
+    }
+
+    /// The gap that joiners could use.
+    pub fn take_join_gap(&mut self, timing: &Timing) -> Duration {
+        let wanted = SLOTS_A_KNOCK * std::mem::take(&mut self.joiners).saturating_sub(1);
+        self.join_gap = wanted.max(self.join_gap * 3 / 4).min(steps_in(LONGEST_GAP * 7 / 8, timing.slot()));
+        timing.slot() * self.join_gap
     }
 
     /// Nobody knocks during a roll call.

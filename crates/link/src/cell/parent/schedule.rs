@@ -17,16 +17,16 @@ pub const LEAST_PART: usize = 48;
 /// A task has a signature.
 const LEAST_TASK_BYTES: usize = 100;
 const ANSWERS_BEFORE_TASKS: usize = 6;
+/// What the answer and turn of a backlog take in a call, and how many joins a round then takes a step further.
+const BACKLOGS_BYTES: usize = 4;
+const JOINS_BESIDE_BACKLOGS: usize = 4;
 /// In a round with urgent turns, the others take no longer than this.
 const BESIDE_URGENT: Duration = Duration::from_secs(1);
 /// A turn that only acknowledges data has room for a custody signal.
 pub const ACKNOWLEDGING_TURN: usize = KNOCK_BYTES + 8;
-/// No turn is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
-const LONGEST_TURN: Duration = Duration::from_millis(1600);
 /// A round that is held in a turn has silences of its own.
 const LONGEST_LENT: Duration = Duration::from_millis(2600);
 const LEAST_LENT_FRAMES: usize = 3;
-const MOST_FRAMES: usize = 12;
 /// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
 const MOST_BUSY: f64 = 0.87;
 const GAP_BUSY: f64 = 0.5;
@@ -50,6 +50,7 @@ pub struct Claim {
     /// It has spoken, and is owed an entry. It will ask again if that is lost, so data that rides there needs no turn
     /// for its acknowledgement.
     pub is_owed: bool,
+    pub is_joining: bool,
     /// It may have nothing to say until it has its data, such as a hello.
     pub is_awaited: bool,
     /// The lane bytes that wait for it, and what carrying any adds to its entry.
@@ -79,6 +80,8 @@ pub struct Room {
     pub acknowledging_turn: usize,
     /// What each byte of the call takes from the round, if both have to fit in a lent turn.
     pub byte: Option<Duration>,
+    /// The part of the round that backlogs leave to its tail.
+    pub tail: Duration,
 }
 
 /// Returns a grant for each claim that gets an entry.
@@ -94,6 +97,12 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     let longest_lent =
         Size::at_most(timing.bytes_of_turn(LONGEST_LENT.min(room.round.saturating_sub(room.guard)))).bytes();
     let mut grants = vec![None; claims.len()];
+    // Joins would fill the call and leave the round empty, so the turns of backlogs have some of it to themselves.
+    let backlogs = claims.iter().filter(|claim| claim.turn_bytes > timing.frame_bytes && !claim.is_lent).count();
+    let joins_apart = backlogs > 0 && claims.iter().any(|claim| claim.is_joining);
+    let kept = if joins_apart { (BACKLOGS_BYTES * backlogs).min(room.call_bytes / 7) } else { 0 };
+    room.call_bytes -= kept;
+    let has_tail = !room.tail.is_zero();
     let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
         room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
     };
@@ -110,6 +119,9 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
     let has_room = turns.all(|&index| raise(index, 0, first_frame(index)));
     // Those who hear no answer knock again, so a run of tasks leaves room for a few.
     owed().take(ANSWERS_BEFORE_TASKS).for_each(|index| _ = raise(index, 0, 0));
+    // Data can go in the tail, and a join cannot.
+    let joins = || others.iter().copied().filter(|&index| claims[index].is_joining);
+    joins().take(usize::from(has_tail)).for_each(|index| _ = raise(index, 0, first_frame(index)));
     let has_room = has_room & urgent.iter().all(|&index| raise(index, usize::MAX, 0) || claims[index].data_bytes == 0);
     if !urgent.is_empty() {
         let backlogs = Vec::from_iter(urgent.iter().copied().filter(|&index| claims[index].has_urgent_turn()));
@@ -123,11 +135,16 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
     };
     owed().for_each(|index| _ = raise(index, rider(index), 0));
+    joins().take(JOINS_BESIDE_BACKLOGS * usize::from(joins_apart)).all(|index| raise(index, 0, first_frame(index)));
+    let in_line = || order.iter().copied().filter(|&index| !joins_apart || !claims[index].is_joining);
+    room.call_bytes += kept;
+    let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
+        room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
+    };
     // Nobody passes one who has to wait, or short claims would starve a long one.
-    let turns = order
-        .iter()
-        .filter(|&&index| !claims[index].has_urgent_turn())
-        .map(|&index| (claims[index].place(), index, rider(index), first_frame(index)));
+    let turns = in_line()
+        .filter(|&index| !claims[index].has_urgent_turn())
+        .map(|index| (claims[index].place(), index, rider(index), first_frame(index)));
     let data = others.iter().map(|&index| (claims[index].place_of_data(), index, claims[index].data_bytes, 0));
     let turns = turns.filter(|(.., turn_bytes)| *turn_bytes > 0);
     let mut queue = Vec::from_iter(turns.chain(data.filter(|(_, _, data_bytes, _)| *data_bytes > 0)));
@@ -137,14 +154,20 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         let gives = if turn_bytes > 0 { &mut gives_turns } else { &mut gives_data };
         *gives = *gives && raise(index, data_bytes, turn_bytes);
     }
-    room.lengthen(&order, claims, &mut grants, timing);
+    // Those who found no room in the call are waiting for the next.
+    let is_waiting =
+        |index: usize| claims[index].turn_bytes > 0 && grants[index].is_none_or(|it: Grant| it.turn.is_none());
+    if !in_line().any(is_waiting) {
+        room.round = room.round.saturating_sub(room.tail);
+        room.lengthen(&order, claims, &mut grants, timing);
+    }
     grants
 }
 
 impl Room {
     /// Shares out the rest of the round among backlogs that have a turn. A longer turn costs the call nothing.
     fn lengthen(&mut self, order: &[usize], claims: &[Claim], grants: &mut [Option<Grant>], timing: &Timing) {
-        for frames in (2..=MOST_FRAMES).take_while(|frames| timing.frame() * *frames as u32 <= LONGEST_TURN) {
+        for frames in 2..=timing.burst() as usize {
             for &index in order.iter().filter(|&&index| claims[index].turn_bytes > (frames - 1) * timing.frame_bytes) {
                 if grants[index].is_some_and(|grant| grant.turn.is_some()) {
                     let bytes = claims[index].turn_bytes.min(frames * timing.frame_bytes);
@@ -251,7 +274,9 @@ pub fn rest(call: Duration, turns: &[(Size, bool)], gap: Duration, timing: &Timi
         .iter()
         .map(|&(size, is_lent)| timing.airtime_of_turn(size.bytes()).mul_f64(if is_lent { LENT_BUSY } else { 1.0 }))
         .sum();
-    (call + airtime + gap.mul_f64(GAP_BUSY)).div_f64(MOST_BUSY).saturating_sub(call + airtime + gap)
+    let pauses: Duration =
+        turns.iter().map(|(size, _)| timing.turn(size.bytes()) - timing.airtime_of_turn(size.bytes())).sum();
+    (call + airtime + gap.mul_f64(GAP_BUSY)).div_f64(MOST_BUSY).saturating_sub(call + airtime + pauses + gap)
 }
 
 #[cfg(test)]
@@ -273,6 +298,7 @@ mod tests {
         guard: Duration::from_millis(6),
         acknowledging_turn: ACKNOWLEDGING_TURN,
         byte: None,
+        tail: Duration::ZERO,
     };
 
     fn claim(rank: Rank, due_s: u64, turn_bytes: usize) -> Claim {
@@ -287,6 +313,7 @@ mod tests {
             turn_entry_bytes: 1,
             is_owed: false,
             is_awaited: false,
+            is_joining: false,
             is_repeat: false,
             data_bytes: 0,
             data_entry_bytes: 12,

@@ -1,5 +1,6 @@
 //! Modems that hold rounds.
 
+mod carriers;
 mod crowds;
 mod pairs;
 mod security;

@@ -40,7 +40,7 @@ fn both_lanes_cross_both_ways_under_loss_and_any_jitter() {
 
 #[test]
 fn a_backlog_takes_much_of_the_channel_and_under_nine_tenths() {
-    for (profile, from, least) in [(LORA, 1, 0.55), (SUB_GHZ, 1, 0.48), (LORA, 0, 0.4), (SUB_GHZ, 0, 0.25)] {
+    for (profile, from, least) in [(LORA, 1, 0.55), (SUB_GHZ, 1, 0.48), (LORA, 0, 0.47), (SUB_GHZ, 0, 0.42)] {
         let mut mesh = met_pair(with_jitter(profile, 5), 0.0);
         let began = mesh.seconds();
         mesh.flood(from, 1 - from, Lane::Normal);
