@@ -12,6 +12,7 @@ mod errand;
 mod health;
 mod hello;
 mod kind;
+pub mod logs;
 mod name;
 mod notice;
 pub mod object;

@@ -25,6 +25,7 @@ mod held_tasks;
 mod holdups;
 mod keys;
 mod live_paths;
+mod logs;
 mod lora;
 mod lost_disks;
 mod lost_reports;

@@ -154,7 +154,7 @@ impl Exchange {
         match purpose {
             Purpose::Forward | Purpose::Lift => self.succeeds.add(&taken),
             Purpose::Move => self.answers_for.add(&taken),
-            Purpose::Mirror | Purpose::Copy => {}
+            Purpose::Mirror | Purpose::Copy | Purpose::Pull => {}
         }
         Some(Answered { taken, refused })
     }

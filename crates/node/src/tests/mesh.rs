@@ -60,7 +60,8 @@ pub struct Mesh {
     pub roster: Roster,
     /// Those that credentials carry.
     pub decrees: Vec<Decree>,
-    tuning: Tuning,
+    /// A node takes it at its start.
+    pub tuning: Tuning,
     caps: BTreeMap<u32, u64>,
     burnt: BTreeSet<u32>,
     old_disks: BTreeMap<u32, SimDisk>,
