@@ -46,6 +46,11 @@ impl Child {
         (turn.at + timing.turn(turn.bytes) - station.now).checked_sub(timing.turn(own))
     }
 
+    /// Whether the relay has had a chance to hold a round in the present turn.
+    pub fn has_lent(&self) -> bool {
+        self.turn.is_some_and(|turn| turn.is_lent)
+    }
+
     /// The relay's own round takes its turn until then.
     pub fn resume_at(&mut self, at: Instant, station: &Station) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.is_lent && !turn.is_begun) {

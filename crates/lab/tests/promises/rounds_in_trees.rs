@@ -63,3 +63,13 @@ fn a_road_of_twelve_hops_passes_each_reading_straight_on() {
     let (usual_s, longest_s) = (waits_s[waits_s.len() / 2], waits_s[waits_s.len() - 1]);
     assert!(usual_s < 5.0 && longest_s < 30.0, "readings take {usual_s:.1} s, and up to {longest_s:.1} s");
 }
+
+/// Its outer ring used to form an island while the inner one joined, and the island's copies then drowned the post's calls.
+#[test]
+fn a_grid_of_sixty_recovers_from_its_cold_start() {
+    let mut places = Vec::from_iter((-4..=4).flat_map(|x| (-4..=4).map(move |y| (x, y))));
+    places.sort_by_key(|(x, y)| x * x + y * y);
+    let waits_s = waits_s(mesh(&places[..=60], 2.5, 1500.0), 1000.0);
+    let usual_s = waits_s[waits_s.len() / 2];
+    assert!(usual_s < 30.0, "readings still take {usual_s:.1} s");
+}

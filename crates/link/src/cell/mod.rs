@@ -71,6 +71,10 @@ pub struct Cell {
     overheard: Option<(Handle, Instant)>,
     /// The caller whose next call the floor expects.
     expected: Option<NodeId>,
+    /// Until then the channel is too busy for a relay to call in open time.
+    borrows_until: Instant,
+    /// Its last lent turn was too short for the call that was due.
+    was_cramped: bool,
     joins_reviewed_at: Instant,
     rolled_at: Instant,
     /// As of the last poll.
@@ -126,6 +130,8 @@ impl Cell {
             farewells: VecDeque::new(),
             overheard: None,
             expected: None,
+            borrows_until: now,
+            was_cramped: false,
             joins_reviewed_at: now,
             rolled_at: now,
             deadline: now,

@@ -21,6 +21,9 @@ use crate::{Lane, MAX_BANNER_BYTES, Outbound};
 const WINDOW: u32 = 4;
 /// Under a smaller duty cycle the channel has room, and it is the calls that lend turns which are dear.
 const BORROWS_FROM: f64 = 0.1;
+/// Lent turns add seconds to each hop, so they are for a channel that is taken for so many thousandths of the time, or has just been.
+const BORROWS_ABOVE: u32 = 500;
+const BORROWS_FOR: Duration = Duration::from_secs(30);
 const LONGEST_YIELD: Duration = Duration::from_secs(60);
 
 /// The node, as one of its children sees it.
@@ -59,6 +62,9 @@ impl Cell {
         self.keep_hours();
         self.follow_hush();
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at.min(self.hush.deadline()));
+        if self.station.floor.load(now) > BORROWS_ABOVE {
+            self.borrows_until = now + BORROWS_FOR;
+        }
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
         let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
@@ -143,7 +149,7 @@ impl Cell {
             .filter(|(node, child)| child.terms().books && child.is_met() && self.is_calling(child) && is_hub(*node));
         let borrows = self.station.role == Role::Sensor
             && self.spec.duty_cycle >= BORROWS_FROM
-            && self.station.floor.was_contended(self.station.now)
+            && self.station.now < self.borrows_until
             && self.parent.crowd() > 0;
         borrows.then(|| lenders.next())?.map(|(node, _)| *node)
     }
@@ -161,13 +167,20 @@ impl Cell {
             child.resume_at(at, &self.station);
             return None;
         }
+        let is_first = !child.has_lent();
         let (late, time) = (child.terms().wait() + child.terms().pace(), child.lend(&self.station));
         self.parent.pull(&self.station, source);
         let affords_at = duty.allowed(self.station.timing.frame());
         let wish = self.parent.wish(beacon_at, late / 2, &self.station);
-        child.set_wish(wish.map(|wish| Wish { at: wish.at.max(affords_at[wish.rank.lane() as usize]), ..wish }));
+        let slack = self.station.timing.frame() * u32::from(self.was_cramped);
+        let at = |wish: Wish| wish.at.max(affords_at[wish.rank.lane() as usize]);
+        child.set_wish(wish.map(|wish| Wish { at: at(wish), time: wish.time + slack, ..wish }));
         let lent = Lent { time: time?, pace: GATHERING + late };
-        let Step::Sent(call) = self.call(beacon_at <= self.station.now, Some(lent), duty, source) else { return None };
+        let step = self.call(beacon_at <= self.station.now, Some(lent), duty, source);
+        if is_first {
+            self.was_cramped = matches!(step, Step::WaitUntil(_)) && wish.is_some_and(|it| at(it) <= self.station.now);
+        }
+        let Step::Sent(call) = step else { return None };
         self.children.get_mut(&lender)?.resume_at(self.parent.close_round(&mut self.station)?, &self.station);
         Some(call)
     }
