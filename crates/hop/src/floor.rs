@@ -71,9 +71,9 @@ impl Floor {
         self.close(now, until);
     }
 
-    /// Whether somebody has it, or is about to. Otherwise an answer may go, though it is not open.
+    /// Whether somebody has it or is about to, or it needs a long rest. Otherwise an answer may go, though it is not open.
     pub fn is_held(&self, now: Instant) -> bool {
-        now < self.held_until || self.shut.contains(&now)
+        now < self.held_until || self.shut.contains(&now) || now + BURST / 2 < self.open_from
     }
 
     /// Lets nothing but an answer begin before `until`.
