@@ -58,7 +58,7 @@ node. Those cells then sent for 77 to 92 s in every 30 s, and drowned the post's
 
 ## Results
 
-These are from seeds that were not used for tuning. The light meshes are from just before the last row of the table above.
+These are from seeds that were not used for tuning. The light meshes and the first grid of 55 are from just before the last row of the table above.
 
 | case | result |
 | --- | --- |
