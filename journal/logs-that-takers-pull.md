@@ -25,7 +25,11 @@ bulletin every 20 minutes.
 | 81004 | 167; 809 | 56; 752 | 11 | 62 | 185; 821 | 54; 953 | 9 | 103 |
 | mean | 179; 1,168 | 65; 819 | 10.5 | 58 | 197; 1,573 | 57; 814 | 7.8 | 103 |
 
-The tasks' gain of a third on the tuning seeds shrank to an eighth. Why the readings of 81001 and 81002 lose so much at the p99 has not been traced.
+The tasks' gain of a third on the tuning seeds shrank to an eighth. Over the four days, 26 tasks are late on a connected path, and 9 with offers.
+On 81002 the readings lose mostly in two events, in each of which offers got a load of over 1,000 to the post sooner. The cause has not been traced.
+
+On one seed of `slow-day`, whose readings do not pack, offers gave 201; 1,497 for readings and 46; 1,333 for tasks, and missed 27 tasks in 146 MB. Logs gave
+335; 3,033 and 20; 272, and missed 12 in 311 MB. So logs serve tasks better on both days, and offers serve readings better. Logs for what is urgent alone have not been tried.
 
 With rounds as they were at 414e3b28, on two days with 1,500 s of traffic, offers gave 232; 1,315 for readings and 121; 1,129 for tasks, in 32 MB. Logs gave
 255; 1,176 and 134; 1,462, in 45 MB. That was before rounds had bursts.
@@ -92,7 +96,7 @@ flow from one bulletin, with a chance of about 1 in 5,000, and never from its de
 
 ## What stands in the way of making it the default
 
-1. It loses on readings, for the reasons above. The link knows nothing of ranks, and no run is broadcast.
+1. It loses on readings, on both days, for the reasons above. The link knows nothing of ranks, and no run is broadcast.
 2. `fire-day`, `real-day`, `frugal-storm`, `frugal-fleet` and the audit have not been played with it. Nor has a real node of 0.6.0 met it, only one with the setting off.
 3. The bound is on what a sensor holds. No number bounds the nodes that one reading reaches, and control messages lose their bound of 32 copies.
 4. These scripted meshes fail with `EMBERMESH_COPYING=logs`, and show real faults:
@@ -103,6 +107,6 @@ flow from one bulletin, with a chance of about 1 in 5,000, and never from its de
    Three more in `passing`, four in `gaps` and three in `flight_plans` assert what offers do, and need their cases written for logs.
    `stranding::crossings::it_does_so_although_another_post_is_nearer` is an open bug of offers, and passes. The lab's other modules have not been played with logs.
 5. Of 405 unused seeds from seven of the fault search's ranges, none has a loss, a wrong answer or needless doubt, and four have a delay. Seeds 70000, 70182 and 5000100006
-   leave a spare in a healed mesh for too long, and 70160 has a late reading. Seeds 850000019 and 850000044 go on sending among full stores. These were not played with offers.
+   leave a spare in a healed mesh for too long, and 70160 has a late reading. Seeds 850000019 and 850000044 go on sending among full stores. All six pass with offers.
 6. Files still cross sensors in parcels, so summaries and partners stay until files are logs too. Toward a neighbour of 0.6.0, lifts and offers must stay for one release.
 7. A new meeting plans every flow again, in slices. A post's bulletin reads all its ledgers, and a hub's meeting with another reads all its notices.
