@@ -55,6 +55,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
 - [A crowd that begins an overload at once](crowd-begins-at-once.md)
+- [A batch could reserve its air](reserving-the-air.md)
 - [Refusing readings from the start of an overload](window-for-readings.md)
 
 ## The node's parts and their speed
@@ -78,6 +79,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Why copy pressure drained slowly](copy-pressure-drain.md)
 - [Why copy pressure takes more air than in 0.3.0](copy-pressure-spread.md)
 - [Copy pressure: the changes, together](copy-pressure-together.md)
+- [Copy pressure: every second of the post's channel](copy-pressure-accounted.md)
 - [Devices that are far away, or off the sender's tracks](far-devices.md)
 - [A reading's first copies go anywhere](first-copies-go-anywhere.md)
 - [Why the whole fleet's heal collapsed on real processes](fleet-heal-collapse.md)

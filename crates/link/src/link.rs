@@ -265,6 +265,11 @@ impl Link {
         }
     }
 
+    /// All around are about to send at once, so the IP radios count as having queued. By the time that they had, probes would fill the air.
+    pub fn expect_queues(&mut self, now: Instant) {
+        self.ip.expect_queues(now);
+    }
+
     /// A watched peer is probed sooner when it falls silent. The watch ends with the meeting.
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         self.ip.watch(peer, watched);

@@ -167,6 +167,10 @@ impl Talk {
         Some(self.air(self.radio_to(peer)?))
     }
 
+    pub fn is_on_a_fast_radio(&self, peer: NodeId) -> bool {
+        self.air_to(peer).is_some_and(|air| !air.is_modem && air.frame <= SLOW_FRAME)
+    }
+
     pub fn is_on_a_modem(&self, peer: NodeId) -> bool {
         self.air_to(peer).is_some_and(|air| air.is_modem)
     }

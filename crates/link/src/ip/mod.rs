@@ -165,6 +165,10 @@ impl IpLink {
         meeting.is_some_and(|meeting| meeting.is_up() && self.radios[meeting.send_radio].is_contested(now))
     }
 
+    pub fn expect_queues(&mut self, now: Instant) {
+        self.radios.iter_mut().for_each(|radio| radio.expect_queues(now));
+    }
+
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         if let Some(known) = self.peers.get_mut(&peer).filter(|known| known.meeting.is_some()) {
             known.watched = watched;

@@ -30,7 +30,8 @@ impl Holder<'_> {
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let stale_below = answer.stale_below;
         let exchange = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from);
-        let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, now));
+        let is_in_a_crowd = neighbour.contenders > 0 && self.common.talk.is_on_a_fast_radio(from);
+        let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, is_in_a_crowd, now));
         let Some(Answered { taken, refused }) = answered else { return };
         self.common.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {

@@ -110,7 +110,13 @@ impl Exchange {
     }
 
     /// Returns what the answer settles of the open transfer, or `None` if it is from a round that is over.
-    pub fn handle_answer(&mut self, answer: Answer, holdings: &Holdings, now: Instant) -> Option<Answered> {
+    pub fn handle_answer(
+        &mut self,
+        answer: Answer,
+        holdings: &Holdings,
+        is_in_a_crowd: bool,
+        now: Instant,
+    ) -> Option<Answered> {
         let Terms { flow: id, purpose, round } = answer.terms;
         if let Some((Reason::Blocked(below), _)) = answer.refused {
             self.refusals.handle_blocked(below, now);
@@ -142,7 +148,12 @@ impl Exchange {
                 self.refusals.aside.add(at_the_end, holdings, now);
             }
             let is_blocked = may_overtake && pieces.without(&blocked).without(&self.refusals.aside.pieces()).is_empty();
-            self.refusals.back_off(purpose, *reason, is_blocked, now);
+            let is_last_hop = purpose == Purpose::Forward && self.is_with_destination(id);
+            if is_in_a_crowd && is_last_hop && (id.class, *reason) == (Class::Reading, Reason::Needless) {
+                self.refusals.put_off(pieces, now);
+            } else {
+                self.refusals.back_off(purpose, *reason, is_blocked, now);
+            }
         }
         if !taken.is_empty() {
             self.refusals.handle_taken();

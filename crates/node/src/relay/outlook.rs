@@ -214,6 +214,9 @@ impl<'a> Outlook<'a> {
             let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
+            if !exchange.refusals.put_off.pieces.is_empty() && !self.has_come(exchange.refusals.put_off.at) {
+                pieces.subtract(&exchange.refusals.put_off.pieces);
+            }
             let (refusals, offer) = (&exchange.refusals, |pieces: &Ranges| attempt(purpose, pieces, Duration::ZERO));
             if let Some(unproven) = &refusals.unproven {
                 unproven.hold_back(&mut pieces, self.flow, |at| self.has_come(at));
@@ -356,7 +359,15 @@ impl<'a> Outlook<'a> {
             return Some((Purpose::Lift, self.next_to_lift(neighbour, pieces)));
         }
         let best = self.next_hop().filter(|_| self.hops.contains(&neighbour.node))?;
-        if tier == Tier::Bulk && !self.is_route_proven() {
+        let rush = self
+            .view
+            .ways
+            .rushes
+            .of(self.id, self.view.now)
+            .filter(|_| best != self.first_choice && self.view.talk.is_on_a_fast_radio(best));
+        if tier == Tier::Bulk && !self.is_route_proven()
+            || rush.is_some_and(|rush| !self.has_come(rush.first_turn_at()))
+        {
             return None;
         }
         let best_holds = || self.view.neighbours.get(&best).is_some_and(|one| is_held_by(one));

@@ -262,8 +262,9 @@ impl Planner<'_> {
         let now = self.common.now();
         let Some(flow) = self.common.flows.get_mut(&id) else { return };
         let age = |stamp| self.common.clock.age(stamp).least;
-        if self.ways.rushes.of(id, now).is_some_and(|rush| now < rush.last_turn_at()) {
-            // They share the frames of the backlog, and are not due before it.
+        let is_slow = || !self.common.neighbours.keys().any(|&peer| self.common.talk.is_on_a_fast_radio(peer));
+        if self.ways.rushes.of(id, now).is_some_and(|rush| now < rush.last_turn_at()) && is_slow() {
+            // They share the frames of the backlog, and are not due before it. On a fast radio their mirrors would cost more.
             flow.send_oldest_first();
         }
         let stale = flow.among(&flow.relay.fresh).take_while(|held| age(held.stamp) >= FRESH_FOR_MS).last();

@@ -7,17 +7,22 @@ use embermesh_wire::{Purpose, Reason};
 
 use super::aside::Aside;
 use super::unproven::Unproven;
+use crate::expiring::DatedRanges;
 
 /// The count must outlast each wait and the offer after it, or the waits would never grow.
 const COUNT_OUTLASTS: Duration = Duration::from_secs(10);
 /// Longer than the pause before refused pieces are offered or asked about again, so each answer renews it.
 const BLOCKED_FOR: Duration = Duration::from_secs(90);
+/// How long pieces that were asked of one neighbour are left to it, where it may wait long for its turn on the channel.
+pub(super) const EXPECTED_IN_A_CROWD_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 pub struct Refusals {
     /// It had no room to take custody of these, and has neither asked for them nor been sent them since.
     no_room: Ranges,
     pub aside: Aside,
+    /// A busy destination has these or awaits them from another holder, so they are not offered until that time.
+    pub(super) put_off: DatedRanges,
     pub(super) unproven: Option<Box<Unproven>>,
     /// See [`Reason::Blocked`].
     blocked_below: Seq,
@@ -73,6 +78,14 @@ impl Refusals {
         *retry_at = now + backoff.wait(self.count - 1);
     }
 
+    /// The rest of the flow goes on meanwhile.
+    pub(super) fn put_off(&mut self, pieces: &Ranges, now: Instant) {
+        if self.put_off.at <= now {
+            self.put_off = DatedRanges { pieces: Ranges::default(), at: now + EXPECTED_IN_A_CROWD_FOR };
+        }
+        self.put_off.pieces.add(pieces);
+    }
+
     pub fn pause(&mut self, purpose: Purpose, until: Instant) {
         self.retry_at[purpose as usize] = until;
     }
@@ -113,6 +126,7 @@ impl Refusals {
 
     pub(super) fn are_over(&self, now: Instant) -> bool {
         self.retry_at.iter().all(|&at| at + COUNT_OUTLASTS * self.any().into() <= now)
+            && self.put_off.at <= now
             && self.unproven.as_ref().is_none_or(|unproven| unproven.held_until <= now)
     }
 }

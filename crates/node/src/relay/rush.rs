@@ -20,6 +20,8 @@ const LASTS: Duration = Duration::from_secs(180);
 const OUTLASTS: Duration = Duration::from_secs(30);
 /// A gap in the route starts no copies until it has lasted this long.
 const MENDED_WITHIN: Duration = Duration::from_secs(10);
+/// The first routes all lead through the few that the post has met. It meets the rest of its crowd in this time.
+const ROUTES_SETTLE: Duration = Duration::from_secs(8);
 /// A backlog starts this much later for each hop beyond the first.
 const LATER_EACH_HOP: Duration = Duration::from_secs(5);
 /// Every holder's turn has come by then, which is within the 60 s after which a path is promised to be used.
@@ -65,7 +67,8 @@ impl Rushes {
         self.newcomers.truncate(SWARM);
     }
 
-    pub fn handle_routes(&mut self, reachable: &[NodeId], now: Instant) {
+    /// Returns whether a rush has begun.
+    pub fn handle_routes(&mut self, reachable: &[NodeId], now: Instant) -> bool {
         self.by_post.retain(|post, rush| {
             let broken_at = rush.broken_at.unwrap_or(now);
             rush.broken_at = (!reachable.contains(post)).then_some(broken_at);
@@ -84,6 +87,7 @@ impl Rushes {
                 is_in_a_swarm && self.unserved_since.get(&post).is_none_or(|&since| now - since < LASTS);
             self.by_post.entry(post).or_insert(Rush { began_at: now, broken_at: None, is_in_a_swarm });
         }
+        self.by_post.values().any(|rush| rush.is_in_a_swarm && rush.began_at == now)
     }
 
     pub fn to(&self, post: NodeId, now: Instant) -> Option<Rush> {
@@ -104,6 +108,11 @@ impl Rush {
     /// While there is no route, until when it is expected back.
     pub fn mended_by(self) -> Option<Instant> {
         Some(self.broken_at? + MENDED_WITHIN)
+    }
+
+    /// Until then only those that meet the post send it anything.
+    pub fn first_turn_at(self) -> Instant {
+        self.began_at + ROUTES_SETTLE
     }
 
     pub fn last_turn_at(self) -> Instant {

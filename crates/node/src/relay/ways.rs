@@ -99,7 +99,10 @@ impl Ways {
             let posts: Vec<NodeId> =
                 posts.filter(|&post| common.router.route_for(Class::Bulk, post).is_some()).collect();
             common.scheme.reach(&posts, now);
-            self.rushes.handle_routes(&posts, now);
+            if self.rushes.handle_routes(&posts, now) {
+                // Ahead of the news of the route.
+                common.link_calls.insert(0, LinkCall::ExpectQueues);
+            }
             let is_quick = |&&post: &&NodeId| {
                 common.router.route(post).is_some_and(|hop| hop.via == post || hop.airtime(1000) < QUICK_KILOBYTE)
             };

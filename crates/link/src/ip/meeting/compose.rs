@@ -133,8 +133,9 @@ impl Meeting {
             radio.airtime.governor.sent(now, channel.airtime(bytes), &channel);
         }
         // Beacons go missing on a busy channel, so only data shows whether a few probes are enough.
-        let few_probes_do =
-            probing && can_part && radio.links.get(peer).is_none_or(|link| link.loss() < 2.0 * HEAVY_LOSS);
+        let few_probes_do = probing
+            && (can_part || radio.expects_queues(now))
+            && radio.links.get(peer).is_none_or(|link| link.loss() < 2.0 * HEAVY_LOSS);
         self.await_reply(now, reply, probing, few_probes_do, radio);
         if surveying {
             // The probe that follows shows both ends at once whether the padded frame has arrived.
@@ -224,7 +225,7 @@ impl Meeting {
 
     fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, few_probes_do: bool, radio: &mut Radio) {
         let channel = &{ radio.channel };
-        let timeout = self.recovery.timeout(channel);
+        let (timeout, slack) = (self.recovery.timeout(channel), radio.slack(now));
         match reply {
             Reply::Never => {}
             Reply::Now if probing => {
@@ -258,8 +259,8 @@ impl Meeting {
                 );
             }
             Reply::Now => self.liveness.expect_ack(self.last_number, now + timeout),
-            Reply::Soon => self.liveness.expect_ack(self.last_number, now + timeout + channel.ack_delay()),
-            Reply::AtLeisure => self.liveness.expect_ack(self.last_number, now + timeout + LEISURE),
+            Reply::Soon => self.liveness.expect_ack(self.last_number, now + timeout + slack + channel.ack_delay()),
+            Reply::AtLeisure => self.liveness.expect_ack(self.last_number, now + timeout + slack + LEISURE),
             Reply::AtGrant => self.liveness.relax(),
         }
     }

@@ -192,7 +192,8 @@ impl Meeting {
         // While it holds credit, the next move is this node's.
         let moving = waiting.is_some() && self.credit.covers(self.last_number + 1);
         if blocked || !moving && !self.recovery.is_idle() {
-            self.liveness.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
+            let timeout = self.recovery.timeout(channel) + radios[self.send_radio].slack(now);
+            self.liveness.expect_answer(now + timeout + self.answer_delay(channel));
         }
         if self.liveness.probe_due {
             need(self.probe_radio(), Turn::Probe);

@@ -71,7 +71,7 @@ impl Receipts {
         let due = match reply {
             Reply::Never => return,
             Reply::AtGrant if self.unreported < 2 * channel.batch => return,
-            Reply::AtLeisure if in_order && self.unreported < Ack::BRIEF_DEPTH => now + LEISURE,
+            Reply::AtLeisure if in_order && self.unreported < Ack::BRIEF_DEPTH => now + LEISURE + radio.slack(now),
             Reply::Soon if (in_order || self.reordering) && self.unreported < channel.batch => {
                 now + channel.ack_delay()
             }

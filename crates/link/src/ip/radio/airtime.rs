@@ -287,9 +287,12 @@ impl Airtime {
     }
 
     pub fn normal_gate(&self) -> Instant {
+        self.ungoverned_gate().max(self.governor.gate())
+    }
+
+    pub fn ungoverned_gate(&self) -> Instant {
         let booked = if self.relay_phase.is_draining() { 0 } else { self.booked };
         instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared).max(booked).max(self.spaced_until))
-            .max(self.governor.gate())
     }
 
     pub fn grant_gate(&self, lane: Lane) -> Instant {

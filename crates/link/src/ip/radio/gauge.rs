@@ -73,9 +73,11 @@ impl Samples {
 
     /// Marks come often until there are enough samples, and then just often enough to follow a radio that changes its
     /// rate. They thin out while none is reported. A lost one takes air that nobody counts, so not every frame has one.
-    fn wants(&mut self, bytes: usize, channel: &Channel) -> bool {
+    fn wants(&mut self, bytes: usize, channel: &Channel, is_in_a_crowd: bool) -> bool {
         self.unmarked += channel.airtime(bytes);
-        let is_settled = self.as_long_as(bytes).count() > MEMORY / 2 && self.owed == 0;
+        // In a crowd new peers come all the time, and have others to learn the rate from.
+        let is_settled =
+            self.as_long_as(bytes).count() > MEMORY / 2 && self.owed == 0 || is_in_a_crowd && self.count >= MEMORY;
         let soonest = channel.frame.max(2 * channel.airtime(bytes));
         let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min(soonest << self.unreported) };
         if is_due {
@@ -144,8 +146,8 @@ impl Gauge {
     }
 
     /// Whether to time the datagram that is about to go. Short ones say little until the rate is known.
-    pub fn wants_mark(&mut self, bytes: usize, channel: &Channel) -> bool {
-        if self.knows_rate() { self.samples(bytes).wants(bytes, channel) } else { bytes >= LONG_BYTES }
+    pub fn wants_mark(&mut self, bytes: usize, channel: &Channel, is_in_a_crowd: bool) -> bool {
+        if self.knows_rate() { self.samples(bytes).wants(bytes, channel, is_in_a_crowd) } else { bytes >= LONG_BYTES }
     }
 
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.

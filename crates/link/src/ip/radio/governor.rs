@@ -77,6 +77,8 @@ pub struct Governor {
     growth: f32,
     /// Seconds of airtime in each round trip that are allowed whatever the share.
     least_s: f32,
+    /// No cut takes the share below this.
+    least_share: f32,
     /// A full frame's round trip when nothing is queued, and the longest that counts as timely.
     prompt_s: f32,
     timely_s: f32,
@@ -101,6 +103,7 @@ impl Governor {
             grows_from: now,
             growth: GROWTH,
             least_s: 0.0,
+            least_share: 0.0,
             prompt_s: 0.0,
             timely_s: 0.0,
             cut_at: now,
@@ -129,7 +132,14 @@ impl Governor {
         }
         let round_trip_s = self.prompt_s + self.queueing_within(now, SLOWEST).as_secs_f32();
         let braked = self.grown(now) * (self.timely_s / round_trip_s).min(1.0);
-        braked.max(self.least_s / round_trip_s).min(1.0)
+        braked.max(self.least_s / round_trip_s).max(self.least_share).min(1.0)
+    }
+
+    /// A debt that was run up at a smaller share is forgiven.
+    pub fn keep_at_least(&mut self, now: Instant, share: f32, channel: &Channel) {
+        if share > std::mem::replace(&mut self.least_share, share) {
+            self.paid_at = self.paid_at.min(now + Duration::from_secs_f32(seconds(channel.frame) / share));
+        }
     }
 
     /// How long the radio's frames have lately been queueing.

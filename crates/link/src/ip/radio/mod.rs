@@ -49,6 +49,10 @@ const HELD_BACK_BELOW: f32 = 0.15;
 
 /// Saving frames ends the queue that called for it, so it goes on for this long after the last.
 const CONTESTED_FOR: Duration = Duration::from_secs(60);
+/// Among busy carriers an acknowledgement waits this much longer for a ride, and so does the probe for one that is missing.
+const SLACK: Duration = Duration::from_millis(600);
+/// The posts in a crowd keep this share of its channel between them, however late their answers are.
+const POSTS_SHARE: f32 = 0.1;
 /// As a share of its time.
 const BUSY_HUB_FROM: f32 = 0.25;
 
@@ -122,6 +126,8 @@ pub struct Radio {
     queues: [VecDeque<NodeId>; Turn::COUNT],
     send_streak: u8,
     grant_streak: u8,
+    /// A queue is expected until then, whether or not one has been seen.
+    warned_until: Instant,
     greeted_at: Instant,
     greeted_last: bool,
     /// Who gets the next turn, to complete a pair; and whether the present turn is such a one.
@@ -156,6 +162,7 @@ impl Radio {
             queues: Default::default(),
             send_streak: 0,
             grant_streak: 0,
+            warned_until: Instant::ZERO,
             greeted_at: Instant::ZERO,
             greeted_last: false,
             pair_for: None,
@@ -231,8 +238,9 @@ impl Radio {
 
     /// The mark to send ahead of a datagram. The peer may be new, so a handshake has one.
     pub fn mark(&mut self, datagram: &[u8]) -> Option<Mark> {
+        let is_in_a_crowd = self.is_in_a_fast_crowd();
         let is_wanted = match datagram[0] {
-            FIRST_FRAME.. => self.gauge.wants_mark(datagram.len(), &self.channel),
+            FIRST_FRAME.. => self.gauge.wants_mark(datagram.len(), &self.channel, is_in_a_crowd),
             first if call_version(first).is_some() => false,
             _ => {
                 self.gauge.shook_hands();
@@ -331,12 +339,41 @@ impl Radio {
     /// short and the talk that keeps them heavy. A slow radio spaces its probes and acknowledgements widely anyway.
     /// But on any channel that a crowd has filled, its queues cost more time than that.
     pub fn is_contested(&self, now: Instant) -> bool {
+        self.is_in_a_crowd(now) && self.is_held_back(now) || self.is_among_busy_carriers(now)
+    }
+
+    fn is_among_busy_carriers(&self, now: Instant) -> bool {
         let has_carriers = self.beacons.hubs[1] > 0 || self.role.is_carrier();
         // The hub of a throng takes its queues for its own doing, and so makes no cuts.
         let is_busy_hub = || self.crowd > THRONG && self.airtime.load(now, Duration::from_secs(1)) > BUSY_HUB_FROM;
         let has_queued = || self.airtime.governor.has_cut_within(now, CONTESTED_FOR) || is_busy_hub();
+        has_carriers && !self.channel.is_slow() && self.is_in_a_crowd(now) && (self.expects_queues(now) || has_queued())
+    }
+
+    fn is_in_a_crowd(&self, now: Instant) -> bool {
         self.crowd.max(self.beacons.largest_crowd(now)) > FEW
-            && (self.is_held_back(now) || has_carriers && !self.channel.is_slow() && has_queued())
+    }
+
+    fn is_in_a_fast_crowd(&self) -> bool {
+        self.crowd > FEW && !self.channel.is_slow()
+    }
+
+    pub fn expects_queues(&self, now: Instant) -> bool {
+        now < self.warned_until && !self.channel.is_slow()
+    }
+
+    pub fn expect_queues(&mut self, now: Instant) {
+        self.warned_until = now + CONTESTED_FOR;
+    }
+
+    /// How much later than usual an answer may be sent, or be expected. Probes for answers that only queue can fill a channel.
+    pub fn slack(&self, now: Instant) -> Duration {
+        if self.is_among_busy_carriers(now) { SLACK } else { Duration::ZERO }
+    }
+
+    /// A post's greetings and receipts are what empties a crowd's channel, so it does not make way for the crowd.
+    fn is_post_of_a_crowd(&self) -> bool {
+        self.role == Role::Post && self.is_in_a_fast_crowd()
     }
 
     /// How many contend for the channel, or none if it is not known to be full. Where a node hears only a few, most
@@ -500,6 +537,8 @@ impl Radio {
     }
 
     pub fn beaconed(&mut self, now: Instant) {
+        let share = if self.is_post_of_a_crowd() { POSTS_SHARE / (self.beacons.hubs[0] + 1) as f32 } else { 0.0 };
+        self.airtime.governor.keep_at_least(now, share, &self.channel);
         if self.duty_cycle < 1.0 {
             let airtime = Duration::from_nanos(self.channel.airtime(CALL_BYTES));
             self.next_beacon_allowed = now + airtime.div_f64(self.duty_cycle / 8.0);
@@ -526,6 +565,10 @@ impl Radio {
 
     /// While data waits, greetings have every other turn: no fewer, and no more.
     fn greeting_gate(&self) -> Instant {
+        if self.is_post_of_a_crowd() {
+            // Until they are met, its neighbours send to it through one another.
+            return self.airtime.ungoverned_gate();
+        }
         if self.greeted_last && self.waiting(Turn::Send) + self.waiting(Turn::Grant) > 0 {
             return Instant::from_micros(u64::MAX);
         }
