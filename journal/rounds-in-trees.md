@@ -48,6 +48,8 @@ node. Those cells then sent for 77 to 92 s in every 30 s, and drowned the post's
   only reckoned, at about 45 sensors.
 - **The rest everywhere.** It took a light road at 3 kbit/s from 99% to 81%, and halved what an overloaded road carried. With the
   rest only near lent rounds, a slope of 24 collapsed before any turn was lent. So a full channel with many neighbours counts too.
+- **Borrowing from a load of 50% everywhere.** A grid of 60 then took longer to recover from its start, and its readings still took 37 s
+  after 1,000 s. Among more than 16 neighbours the threshold is 25% again. The results below are from before that.
 - **Lower thresholds for a faint link.** At 50% and 75%, collisions passed for fading, and the road of 12 fell to 19%. Counting only
   the loss beyond the clearest neighbour's was safe and gained nothing (`experiments/price-beyond-the-clearest.patch`).
 - **A dearer price for a meeting whose parent is the further node.** The grid of 60 was no better.

@@ -147,9 +147,12 @@ impl Cell {
             .children
             .iter()
             .filter(|(node, child)| child.terms().books && child.is_met() && self.is_calling(child) && is_hub(*node));
+        // Among many relays that cannot all hear each other, rounds in open time collide at a lower load.
+        let is_dense = self.crowd() > 2 * FEW;
         let borrows = self.station.role == Role::Sensor
             && self.spec.duty_cycle >= BORROWS_FROM
-            && self.station.now < self.borrows_until
+            && (self.station.now < self.borrows_until
+                || is_dense && self.station.floor.was_contended(self.station.now))
             && self.parent.crowd() > 0;
         borrows.then(|| lenders.next())?.map(|(node, _)| *node)
     }
