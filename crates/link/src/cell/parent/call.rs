@@ -143,7 +143,7 @@ impl Parent {
         if self.pace.is_thrifty() && heading.lent.is_none() {
             let is_alone = station.rival_heard_at.is_none_or(|at| at + RIVALS_REMEMBERED < now);
             let span = if is_alone { (self.pace.for_duty / 3).min(AMPLE_ROUND) } else { Duration::ZERO };
-            room.acknowledging_turn = thrift::level_turns(&mut claims, span, guard, &timing).max(ACKNOWLEDGING_TURN);
+            room.acknowledging_turn = thrift::level_turns(&mut claims, span, guard, &timing);
         }
         if let Some(lent) = heading.lent {
             let time = lent.time.checked_sub(timing.airtime(fixed) + timing.guard() + PAUSE);

@@ -10,7 +10,7 @@ use embermesh_bundle::Instant;
 use embermesh_hop::timing::Timing;
 use embermesh_hop::wire::{Rank, Size};
 
-use super::schedule::{Claim, LEAST_PART};
+use super::schedule::{ACKNOWLEDGING_TURN, Claim, LEAST_PART};
 
 /// However many wait for turns, a part of the normal lane's data goes once it has waited for so long.
 const DATA_WAITS: Duration = Duration::from_secs(900);
@@ -23,7 +23,8 @@ pub fn level_turns(claims: &mut [Claim], span: Duration, guard: Duration, timing
     let usual = sizes.iter().copied().rfind(|bytes| *bytes <= median * 5 / 4).unwrap_or(0);
     let turns = claims.iter().filter(|claim| claim.turn_bytes > 0 || claim.is_awaited).count().max(1) as u32;
     let ample = timing.bytes_of_turn((span / turns).saturating_sub(guard));
-    let level = Size::at_most(usual.max(ample).min(timing.frame_bytes)).bytes();
+    // A turn that data lengthened beyond the level would take a byte that the call has not kept.
+    let level = Size::at_most(usual.max(ample).max(ACKNOWLEDGING_TURN).min(timing.frame_bytes)).bytes();
     for claim in claims.iter_mut().filter(|claim| (1..=level).contains(&claim.turn_bytes) && !claim.is_lent) {
         claim.turn_bytes = level;
         // The scheduler may leave out the entry that would tell the size, so the caller keeps a byte for that.
