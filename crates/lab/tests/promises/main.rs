@@ -51,6 +51,7 @@ mod records;
 mod reports;
 mod restores;
 mod rounds;
+mod rounds_in_cells;
 mod rounds_in_trees;
 mod saving_power;
 mod served;

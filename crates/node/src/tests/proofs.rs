@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::Class::Reading;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_bundle::{MessageId, Ranges};
+use embermesh_bundle::{MessageId, NodeId, Ranges};
 use embermesh_keyring::Verified;
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
@@ -75,4 +75,25 @@ fn a_promise_about_a_piece_that_is_not_here_breaks_an_invariant() {
     core.common_mut().flows.get_mut(&id.flow).unwrap().holdings.keep(&(id.seq + 1..id.seq + 2).into());
     let broken = core.check().unwrap_err().to_string();
     assert!(broken.contains("`kept` lies within `held`"), "{broken}");
+}
+
+#[test]
+fn an_unsigned_receipt_counts_only_from_the_post_to_the_source_and_from_the_source_to_others() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Post], &[]);
+    let id = mesh.send(2, 1, Reading, b"fire");
+    mesh.run_for(1);
+    let tally = Tally { delivered: (id.seq..id.seq + 1).into(), ..Tally::default() };
+    let word = SharedNotice(Arc::new(mesh.core(1).common_mut().keyring.sign_notice(id.flow, tally, 0))).in_person();
+    let pairs = (1..=4).flat_map(|teller| (1..=4).map(move |hearer| (teller, hearer))).filter(|(a, b)| a != b);
+    let is_taken = |&(teller, hearer): &(u32, u32)| {
+        mesh.core(hearer).common().keyring.take_in_person(&word, NodeId(teller)).is_some()
+    };
+    assert_eq!(Vec::from_iter(pairs.filter(is_taken)), [(1, 2), (2, 3), (2, 4)]);
+
+    // A parcel or a control message may come from anybody.
+    mesh.core(2).relaying().herald().hear_notice(NodeId(1), word.clone(), None);
+    mesh.core(2).relaying().herald().hear_in_person(NodeId(3), word.clone());
+    assert!(mesh.owes(2, id));
+    mesh.core(2).relaying().herald().hear_in_person(NodeId(1), word);
+    assert!(!mesh.owes(2, id));
 }

@@ -1,0 +1,84 @@
+//! One post and its sensors under rounds, where a duty cycle makes airtime dear.
+
+use std::sync::Arc;
+
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::check::Promise;
+use embermesh_lab::sim::{Harness, Mesh, Options};
+use embermesh_lab::{Script, Summary};
+use embermesh_node::{Engine, Tuning};
+use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
+
+const POST: NodeId = NodeId(1);
+const SENDING_S: f64 = 2400.0;
+const HALFWAY_S: f64 = SENDING_S / 2.0;
+/// In bit/s, and µs for each frame.
+const LORA: (u64, f64) = (5470, 20_000.0);
+const SUB_GHZ: (u64, f64) = (50_000, 2000.0);
+
+/// Each sensor sends a reading every 30 s. In a camp all hear each other, and otherwise only the post.
+fn cell(sensors: u32, is_camp: bool, (rate_bps, overhead_us): (u64, f64), duty_cycle: f64) -> Workload {
+    let (roles, duration_s) = (Vec::from_iter((0..=sensors).map(role)), SENDING_S + 300.0);
+    let pairs = (2..=sensors + 1).flat_map(|b| (1..if is_camp { b } else { 2 }).map(move |a| (NodeId(a), NodeId(b))));
+    let contacts = pairs.map(|(a, b)| Contact { start_s: 0.0, end_s: duration_s, a, b, radio: 0, loss: 0.05 });
+    let readings = (2..=sensors + 1).map(|node| Traffic {
+        at_s: f64::from(node * node) * 7.3 % 30.0,
+        count: (SENDING_S / 30.0) as u64,
+        from: NodeId(node),
+        to: POST,
+        kind: Class::Reading,
+        bytes: 20,
+        lifetime_s: 86_400.0,
+        every_s: 30.0,
+        group: None,
+    });
+    let radio = Radio {
+        shared: true,
+        collisions: true,
+        loss_by_length: true,
+        overhead_us,
+        jitter_ms: 5.0,
+        duty_cycle,
+        ..Radio::ideal("field", rate_bps, 20.0, 240)
+    };
+    let (contacts, traffic) = (contacts.collect(), readings.collect());
+    Workload { duration_s, radios: vec![radio], contacts, traffic, ..Harness::workload(&roles) }
+}
+
+fn role(index: u32) -> Role {
+    if index == 0 { Role::Post } else { Role::Sensor }
+}
+
+/// Returns when each message was accepted, and how long it took. All must arrive, and only the 30 s may be broken.
+fn play(workload: Workload) -> Vec<(f64, f64)> {
+    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
+    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() }).unwrap();
+    mesh.run_until(script.workload.duration_s).unwrap();
+    let (record, inside) = mesh.finish().unwrap();
+    let summary = Summary::new(&script, &record, Some(&inside));
+    assert!(summary.verdicts.iter().all(|one| one.kept || one.promise == Promise::Prompt), "{summary}");
+    assert!(summary.lives.iter().all(|life| life.delivered_s.is_finite()), "{summary}");
+    summary.lives.iter().map(|life| (life.accepted_s, life.delivered_s - life.accepted_s)).collect()
+}
+
+fn assert_on_time_from(from_s: f64, waits: &[(f64, f64)]) {
+    let waits = Vec::from_iter(waits.iter().filter(|(accepted_s, _)| *accepted_s >= from_s));
+    let late = waits.iter().filter(|(_, wait_s)| *wait_s > 30.0).count();
+    assert!(waits.len() > 100 && late * 100 <= waits.len(), "{late} of {} are late", waits.len());
+}
+
+#[test]
+fn a_lora_post_at_one_percent_serves_twelve() {
+    assert_on_time_from(HALFWAY_S, &play(cell(12, false, LORA, 0.01)));
+}
+
+#[test]
+fn a_post_at_one_percent_catches_up_with_sixty_after_a_power_cut() {
+    let cut = Fault { at_s: 900.0, node: POST, kind: FaultKind::PowerLoss, for_s: 15.0, value: 0.0 };
+    assert_on_time_from(1800.0, &play(Workload { faults: vec![cut], ..cell(60, false, SUB_GHZ, 0.01) }));
+}
+
+#[test]
+fn a_camp_at_one_percent_spends_its_airtime_on_delivery_and_not_on_mirrors() {
+    assert_on_time_from(HALFWAY_S, &play(cell(10, true, LORA, 0.01)));
+}
