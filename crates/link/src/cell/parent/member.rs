@@ -273,7 +273,9 @@ impl Member {
             claim.turn_entry_bytes += entry_bytes + joining.pending.as_ref().map_or(0, |pending| pending.answer.len());
         } else if let Some(meeting) = &self.meeting {
             let long = 2 + PARCEL_OVERHEAD + meeting.placing_bytes(lanes);
-            claim.data_due = meeting.due(Lane::Normal).min(meeting.due(Lane::Urgent)).min(now);
+            // A hello goes first, so that a meeting which has begun is brought into use before the next begins.
+            claim.data_due =
+                if meeting.waiting(Lane::Urgent) > 0 { Instant::ZERO } else { meeting.due(Lane::Normal).min(now) };
             claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
             // Until it is known what it has of the data, it can have no short entry.
             let is_needed = self.awaits_data || self.may_have_crossed && !meeting.is_settled();

@@ -257,9 +257,8 @@ impl Claim {
         if self.turn_rank == Rank::Normal { self.turn_due + HEAD_START } else { self.turn_due }
     }
 
-    /// A meeting that has begun is brought into use before the next begins.
     fn place_of_data(&self) -> Instant {
-        if self.is_awaited { Instant::ZERO } else { self.data_due + DATA_YIELDS }
+        if self.is_awaited { self.data_due } else { self.data_due + DATA_YIELDS }
     }
 
     fn bytes_for(&self, grant: Grant) -> usize {
