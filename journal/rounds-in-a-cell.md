@@ -83,6 +83,8 @@ Each is one run on a seed that was not used for tuning, unless it says otherwise
 **Joining at 1%.** A meeting costs the post about 160 bytes, and after a power cut it has no savings. So 100 sensors at 50 kbit/s take 400 s of its earnings.
 
 **A hub that has been away under a duty cycle.** Its sensors have made mirrors and copies, and ask before they send. Those answers, signed receipts and lookups can outlast the run.
+Of the 24 cells above, 5 still collapsed on the build that was swept, each after its hub's reboot or absence. Serving the answers that children await in the order of their age, and not first, then mended one.
+One cell with no duty cycle, seed 60, became worse: 89% of its readings arrive within 300 s, against 97%. Lookups and copies of tasks are urgent there, and keep the rounds short. That cause was seen in a trace, and not proved.
 
 **Alerts and orders from all.** A first alert takes 250 to 280 bytes and two frames, and its answer 44 bytes and a turn. That is 0.8 s on LoRa, so 40 need 37 s at the 87%.
 A task with its receipt takes about a second. With 60 sensors the last alert took 75 s and the last task 95 s, where 70 and 90 had been the guess. Only shorter alerts, or an order that is cast once, would meet the 30 s.
