@@ -55,8 +55,8 @@ The stand-ins leave these out:
 its radio starts, so the driver always stops the radio first.
 
 **A MeshCore modem that restarts** behind a USB bridge says nothing, and would send the next frame on its built-in channel, which
-may be unlawful. Asking and awaiting the answer before each frame would add a round trip. The question is sent just ahead of the
-frame, and the modem's default delay of 500 ms covers the repair.
+may be unlawful. Asking and awaiting the answer before each frame would add a round trip. The question is sent just behind the
+frame, and the modem's default delay of 500 ms covers the repair. It first went ahead of the frame, which [was wrong](#a-second-reading).
 
 **Plain KISS on a stock RNode.** A fault for any modem that has heard nothing would also name every sensor that is alone. So
 after 20 s of silence the node sends RNode's `CMD_DETECT` once, whose number KISS leaves unused. Only if that is answered does it
@@ -106,3 +106,40 @@ needed its vector code turned off, and the runner assumed that a resource limit 
 Both packages' binaries talk with an x86 node under QEMU 7.2, and open its stores. QEMU lacks the `termios2` calls, so serial ports
 could not be tried there. The SX1262's driver was not tried on ARM either. `sim` has another digest on armhf than on x86, though
 those two builds were of different commits.
+
+## A second reading
+
+A second reader compared each driver and its stand-in with the same three sources. For what was from memory, the witnesses were
+RNode's `sx126x.cpp`, RadioLib at 34459e85a, and the opening of an extract of the data sheet's revision 2.2. **No opcode, byte
+order, layout or order of set-up is wrong,** and nothing was found that would keep a board silent.
+
+**One fault could send unlawfully.** MeshCore's question went ahead of the frame. A modem that restarted between the two had the
+frame and no question, and sent it on 869.618 MHz unless the next second's question came in time. That could also have failed
+CI's tests of resets. The question now follows the frame.
+`test_a_meshcore_modem_that_restarts_just_before_a_frame_never_sends_on_its_own_channel` failed before that. A node that stalls
+for those 500 ms still lets one frame out, which only a firmware that is built for the channel prevents.
+
+| from memory before | now |
+| --- | --- |
+| the amplifier's setting, the boosted gain and the two bands for image calibration | RNode has the same bytes, and Semtech's driver the same gain. |
+| the sync word after a reset | RNode knows the chip by it too. |
+| the reset's pulse, the bus's mode and its speed | The extract gives 100 µs, mode 0 and 16 MHz. |
+| which commands need standby, and the TCXO before calibration | RadioLib keeps the same order. |
+| the times for which BUSY is high | Still unchecked. The driver looks at BUSY before each command, and so does not depend on them. |
+
+These differ from the sources, and were left:
+
+- **The remedy for I and Q** is applied once. Semtech and RNode apply it after each change of the packet's parameters, and RNode
+  says that such a change undoes it. RadioLib applies it before, and MeshCore receives through that. Look here first if a real
+  SX1262 sends and does not hear.
+- **The chip stays on its linear regulator,** which suits any board. One that has the inductor could listen on less current.
+- **Preambles differ.** An RNode's has up to 94 symbols, and MeshCore listens for 16 or 32. RadioLib's issue 1597 reports lost frames
+  when a receiver expects a shorter one, though in another mode of receiving. The stand-ins ignore this, so the manual no longer
+  promises that mixed kinds hear each other.
+- **MeshCore only repeats its settings,** and ignores RadioLib's errors, so reading them back does not prove them. Its issue 1821
+  reports that a radio hears nothing just after a change. Its next frame restarts the receiver, and so does its reset of the gain
+  every 32 s. The stand-in hears at once.
+
+The regions' limits agree with the reader's own knowledge of the three rules, whose texts were not opened again. Of 22 settings
+at the edges of bands, powers, gains and duty cycles, `check` passed no unlawful one. Behind a very large gain it names a power
+that is below the radio's least.

@@ -117,6 +117,16 @@ def test_an_rnode_that_has_a_saved_channel_and_old_frames_is_retuned_and_drops_t
     assert frame.channel.matches(Channel(920_500_000, 500_000, 7)) and frame.power_dbm == 17 and frame.handed_at
 
 
+def test_a_meshcore_modem_that_restarts_just_before_a_frame_never_sends_on_its_own_channel(rig, ether):
+    post, sensor = pair(rig, ether, ["sx1262", "meshcore"])
+    station = ether.stations[1]
+    for _ in range(6):
+        station.restarts_due = 1
+        passes(sensor, post, b"after boot %d" % station.boots)
+        eventually(lambda: not station.restarts_due)
+    assert {frame.channel.hz for frame in station.sent} == {920_500_000}
+
+
 def test_a_stock_rnode_on_plain_kiss_is_named(rig, ether):
     station = RNode(ether, rig.enrol().folder / "tty")
     settings = f"[radios.lora]\nkiss = '{station.address}'\nrate_bps = 5470\nmtu = 240\noverhead_us = 20000"

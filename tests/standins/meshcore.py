@@ -20,6 +20,8 @@ class MeshCore(Firmware):
 
     def __init__(self, ether: Ether, path: Path | None, port: int = 0, keeps_port: bool = False) -> None:
         self.keeps_port, self.fails_to_send = keeps_port, False
+        self.restarts_due = 0
+        """Each ends just as a frame comes, so that all before that frame has gone to the modem's earlier self."""
         super().__init__(ether, path, port)
 
     def reset(self) -> None:
@@ -45,6 +47,10 @@ class MeshCore(Firmware):
             while True:
                 frame = await self.frames.get()
                 command, data = frame[0], frame[1:]
+                if command == 0 and self.restarts_due and any(self.told_radio):
+                    self.restarts_due -= 1
+                    self.reset()
+                    await asyncio.sleep(0)
                 if command == 0 and self.sending and not self.sending.done():
                     self.misuses.append("a frame came while another was waiting")
                     self.answer(ERROR, BUSY)

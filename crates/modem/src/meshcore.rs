@@ -1,7 +1,7 @@
 //! MeshCore's KISS modem. It holds one frame, says when that has left, and waits only briefly for a clear channel.
 //!
 //! After a restart it is on the channel that it was built with, and says nothing of that. So the driver asks for its
-//! settings each second and before each frame. A restarted modem waits 500 ms before it sends, which is time enough to
+//! settings each second and behind each frame. A restarted modem waits 500 ms before it sends, which is time enough to
 //! put it right.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -118,10 +118,11 @@ impl Attendant for Meshcore {
                     _ => {}
                 },
                 datagram = host.next_datagram(), if sending.is_none() => {
-                    line.write(HARDWARE, &[GET_RADIO]).await?;
                     line.write(PERSISTENCE, &[AT_ONCE]).await?;
                     line.write(DATA, &[&Waveform::HEADER[..], &datagram].concat()).await?;
                     line.write(HARDWARE, &[IS_BUSY]).await?;
+                    // A modem could restart between a question and the frame that followed it.
+                    line.write(HARDWARE, &[GET_RADIO]).await?;
                     sending = Some(0);
                 }
                 _ = ticks.tick() => {
