@@ -265,8 +265,12 @@ fn an_issuer_with_a_small_store_tasks_announced_devices_after_a_restart_out_of_r
 
 /// Whether `captor` can decrypt a message that waits at node 1.
 fn can_read(captor: &mut Keyring, mesh: &mut Mesh, id: MessageId) -> bool {
-    let source = mesh.core(1).common_mut();
-    let mut piece = source.vault.get_piece(source.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece;
+    can_read_at(1, captor, mesh, id)
+}
+
+fn can_read_at(holder: u32, captor: &mut Keyring, mesh: &mut Mesh, id: MessageId) -> bool {
+    let holder = mesh.core(holder).common_mut();
+    let mut piece = holder.vault.get_piece(holder.flows[&id.flow].get(id.seq).unwrap().record).unwrap().piece;
     piece.coding.key = None;
     captor.find_key(&id.flow, &mut piece);
     piece.coding.key.is_some()
@@ -285,6 +289,86 @@ fn a_source_that_has_only_a_revoked_certificate_encrypts_for_the_successor() {
         mesh.connect(2, 3);
         mesh.run_for(300);
         assert_eq!(mesh.bodies(3), [SECRET], "{from} to {to}");
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Meanwhile {
+    Restarts,
+    IsRotated,
+    Burns,
+    /// And the destination's next keys are revoked too.
+    Waits,
+}
+
+#[test]
+fn what_is_sent_to_a_revoked_node_stays_secret_and_arrives_whatever_befalls_its_source() {
+    use Meanwhile::*;
+    let ends = [Sensor, Post].into_iter().flat_map(|from| [(from, Sensor), (from, Post)]);
+    let cases = ends.flat_map(|ends| [Restarts, IsRotated, Burns, Waits].map(|source| (ends, source)));
+    for (((from, to), source), is_announced) in cases.flat_map(|case| [(case, false), (case, true)]) {
+        let case = format!("a {from} that {source:?}, to a {to}, announced: {is_announced}");
+        let mut mesh = Fleet::WithIdentityKeys.of(&[from, Truck, to], &[(1, 2)], 4_000_000);
+        let mut captor = Keyring::new(mesh.credentials(3));
+        mesh.publish(1, Ruling::Announce(mesh.credentials(3).certificate().clone()));
+        mesh.publish(1, revocation(3));
+        let file = SECRET.repeat(250);
+        let ids = [mesh.send(1, 3, Reading, SECRET.as_bytes()), mesh.send(1, 3, Bulk, file.as_bytes())];
+        mesh.run_for(60);
+        match source {
+            Restarts => mesh.start(1),
+            IsRotated => {
+                let new = rotate(&mut mesh, 1);
+                mesh.publish(1, Ruling::Announce(new));
+                mesh.run_for(60);
+                mesh.publish(1, revocation(1));
+            }
+            Burns => {
+                mesh.burn(1);
+                mesh.start(1);
+            }
+            Waits => {
+                rotate(&mut mesh, 3);
+                mesh.publish(1, Ruling::Revoke { node: NodeId(3), up_to_generation: 1 });
+            }
+        }
+        mesh.run_for(60);
+        for (holder, id) in [1, 2].into_iter().flat_map(|holder| ids.map(|id| (holder, id))) {
+            let holds = mesh.core(holder).common().flows.get(&id.flow).is_some_and(|it| it.get(id.seq).is_some());
+            assert!(!holds || !can_read_at(holder, &mut captor, &mut mesh, id), "{case}");
+        }
+        let successor = rotate(&mut mesh, 3);
+        if is_announced {
+            mesh.publish(1, Ruling::Announce(successor));
+        }
+        mesh.connect(2, 3);
+        mesh.run_for(300);
+        let mut bodies = mesh.bodies(3);
+        bodies.sort_unstable();
+        assert!(bodies == [SECRET, &file], "{case}");
+        assert!(source == Burns || ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]), "{case}");
+    }
+}
+
+/// Its seal has no certificate.
+#[test]
+fn a_task_for_a_revoked_post_is_encrypted_again_when_either_end_has_new_keys() {
+    for rotated in [1, 3] {
+        let mut mesh = Fleet::WithIdentityKeys.of(&[Truck, Truck, Post], &[], 4_000_000);
+        make_an_issuer(&mut mesh, 1, Truck);
+        mesh.publish(1, revocation(3));
+        let id = mesh.send(1, 3, Task, SECRET.as_bytes());
+        let new = rotate(&mut mesh, rotated);
+        let mut captor = Keyring::new(mesh.credentials(3));
+        mesh.publish(1, Ruling::Revoke { node: NodeId(rotated), up_to_generation: u16::from(rotated == 3) });
+        mesh.publish(1, Ruling::Announce(new));
+        mesh.connect(1, 2);
+        mesh.run_for(60);
+        assert!(!can_read_at(2, &mut captor, &mut mesh, id), "{rotated}");
+        rotate(&mut mesh, 3);
+        mesh.connect(2, 3);
+        mesh.run_for(300);
+        assert_eq!((mesh.bodies(3), mesh.outcomes(id)), (vec![SECRET], vec![Delivered]), "{rotated}");
     }
 }
 
