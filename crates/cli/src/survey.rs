@@ -111,7 +111,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         flight_km: args.flight_km,
     };
     let plan = Plan::make(&sites, last_node, &args.terrain, options)?;
-    plan.save(&args.out)?;
+    plan.save(&args.out, &args.sites)?;
+    if plan.sensors.iter().any(|sensor| sensor.service.is_none() && sensor.flight.is_none()) {
+        eprintln!(
+            "warning: the scenario leaves out the sensors that nothing reaches, so its verdict says nothing of them"
+        );
+    }
     println!("{plan}The map: {}", args.out.join("survey.html").display());
     println!("To play it: embermesh sim {} --engine rounds --out DIR", args.out.join("scenario.toml").display());
     Ok(ExitCode::SUCCESS)

@@ -8,22 +8,30 @@ use std::fmt;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Role;
 
 use crate::Plan;
 
 impl Plan {
-    pub fn save(&self, folder: &Path) -> Result<()> {
+    /// It replaces an earlier plan, but never `input`, which has more than the plan keeps.
+    pub fn save(&self, folder: &Path, input: &Path) -> Result<()> {
         fs::create_dir_all(folder).with_context(|| format!("{} cannot be created", folder.display()))?;
-        for (name, bytes) in [
+        let files = [
             ("sensors.geojson", gis::sensors(self).to_string().into_bytes()),
             ("hubs.geojson", gis::hubs(self).to_string().into_bytes()),
             ("routes.gpx", gis::routes(self).into_bytes()),
             ("nodes.csv", gis::nodes(self)?),
             ("scenario.toml", scenario::render(self)?.into_bytes()),
             ("survey.html", page::render(self)?.into_string().into_bytes()),
-        ] {
+        ];
+        let is_input = |name| folder.join(name).canonicalize().is_ok_and(|it| input.canonicalize().ok() == Some(it));
+        ensure!(
+            !files.iter().any(|(name, _)| is_input(name)),
+            "the plan would replace {}; give another folder to `--out`",
+            input.display()
+        );
+        for (name, bytes) in files {
             let path = folder.join(name);
             fs::write(&path, bytes).with_context(|| format!("{} cannot be written", path.display()))?;
         }

@@ -25,6 +25,10 @@ fn hgt(folder: &Path) -> PathBuf {
 }
 
 fn geotiff(folder: &Path, keys: &[u16], unit_m: f64) -> PathBuf {
+    geotiff_of_band(folder, keys, unit_m, "")
+}
+
+fn geotiff_of_band(folder: &Path, keys: &[u16], unit_m: f64, band: &str) -> PathBuf {
     let path = folder.join("ground.tif");
     let mut tiff = TiffEncoder::new(File::create(&path).unwrap()).unwrap();
     let mut image = tiff.new_image::<colortype::Gray32Float>(1201, 1201).unwrap();
@@ -32,6 +36,7 @@ fn geotiff(folder: &Path, keys: &[u16], unit_m: f64) -> PathBuf {
     tags.write_tag(Tag::GeoKeyDirectoryTag, keys).unwrap();
     tags.write_tag(Tag::ModelPixelScaleTag, &[step, step, 0.0][..]).unwrap();
     tags.write_tag(Tag::ModelTiepointTag, &[0.0, 0.0, 0.0, -123.0 - step / 2.0, 39.0 + step / 2.0, 0.0][..]).unwrap();
+    tags.write_tag(Tag::Unknown(42112), band).unwrap();
     let row = (0..1201).map(|column| (ground_m(f64::from(column) * step - 123.0).round() / unit_m) as f32);
     image.write_data(&Vec::from_iter(row).repeat(1201)).unwrap();
     path
@@ -78,7 +83,7 @@ fn survey(sites: &[Site], options: Options) -> anyhow::Result<Plan> {
 
 fn saved(plan: &Plan) -> impl Fn(&str) -> PathBuf + use<> {
     let folder = TempDir::new().unwrap();
-    plan.save(folder.path()).unwrap();
+    plan.save(folder.path(), Path::new("sites.csv")).unwrap();
     move |name| folder.path().join(name)
 }
 
@@ -114,6 +119,10 @@ fn with_no_masts_a_drone_visits_them_unless_they_are_beyond_its_flight() {
     for node in (20..30).chain([1]) {
         assert!(workload.contacts.iter().any(|it| [it.a.0.min(it.b.0), it.a.0.max(it.b.0)] == [node, 1001]), "{node}");
     }
+    let duration = fs::read_to_string(file("scenario.toml")).unwrap();
+    let duration_s: f64 =
+        duration.lines().find_map(|line| line.strip_prefix("duration_s = ")).unwrap().parse().unwrap();
+    assert!(duration_s > 1700.0 + 2.0 * plan.flights[0].length_m / 15.0, "the last readings are never brought home");
 
     let plan = survey(&sites(), Options { most_masts: 0, flight_km: 8.0, ..usual() }).unwrap();
     assert!(plan.to_string().contains("10  sensors that nothing reaches"), "{plan}");
@@ -153,6 +162,34 @@ fn a_geotiff_in_metres_or_in_feet_gives_the_plan_that_an_hgt_tile_does() {
     let expected = margins(hgt(folder.path()));
     assert_eq!(margins(geotiff(folder.path(), &IN_DEGREES, 1.0)), expected);
     assert_eq!(margins(geotiff(folder.path(), &[&IN_DEGREES[..], &[4099, 0, 1, 9002]].concat(), 0.3048)), expected);
+    for (role, value, unit_m) in [("unittype", "US survey foot", 0.3048), ("scale", "0.1", 0.1)] {
+        let band = format!("<GDALMetadata><Item sample=\"0\" role=\"{role}\">{value}</Item></GDALMetadata>");
+        assert_eq!(margins(geotiff_of_band(folder.path(), &IN_DEGREES, unit_m, &band)), expected, "{role}");
+    }
+}
+
+#[test]
+fn what_a_sparse_geotiff_leaves_out_is_void() {
+    let folder = TempDir::new().unwrap();
+    let path = geotiff(folder.path(), &IN_DEGREES, 1.0);
+    let mut tiff = tiff::decoder::Decoder::new(File::open(&path).unwrap()).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    for tag in [Tag::StripOffsets, Tag::StripByteCounts] {
+        let list = Vec::from_iter(tiff.get_tag_u32_vec(tag).unwrap().into_iter().flat_map(u32::to_ne_bytes));
+        let at = bytes.windows(list.len()).position(|it| it == list).unwrap();
+        bytes[at..at + list.len()].fill(0);
+    }
+    fs::write(&path, bytes).unwrap();
+    assert!(refusal(Plan::make(&sites(), NodeId(29), &[path], usual())).contains("no height at node 1"));
+}
+
+#[test]
+fn a_plan_never_replaces_its_own_list_of_sites() {
+    let folder = TempDir::new().unwrap();
+    let list = folder.path().join("nodes.csv");
+    fs::write(&list, "the only copy").unwrap();
+    assert!(survey(&sites(), usual()).unwrap().save(&folder.path().join("."), &list).is_err());
+    assert_eq!(fs::read_to_string(list).unwrap(), "the only copy");
 }
 
 #[test]

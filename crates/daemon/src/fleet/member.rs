@@ -9,7 +9,7 @@ use embermesh_workload::{Error, Row, Table, yes_or_no};
 use super::Position;
 use super::layer::{self, Feature};
 
-const EXPORTED_COLUMNS: [&str; 5] = ["x", "y", "point_x", "point_y", "wkt"];
+const EXPORTED_COLUMNS: [&str; 6] = ["x", "y", "point_x", "point_y", "wkt", "geometry"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -67,26 +67,42 @@ fn member_at(feature: &Feature) -> Result<Member, String> {
     Ok(member)
 }
 
-fn position_in(row: &Row) -> Result<Option<Position>, String> {
+fn position_in(row: &Row, is_in_degrees: bool) -> Result<Option<Position>, String> {
     let others = row.cells().filter(|(name, _)| !EXPORTED_COLUMNS.contains(&name.trim().to_lowercase().as_str()));
-    match exported_point(row) {
+    match exported_point(row).filter(|_| is_in_degrees).and_then(in_degrees) {
         Some(point) => Ok(Position::among(others)?.or(Some(point))),
         None => Position::among(row.cells()),
     }
 }
 
-/// A GIS names its columns `X` and `Y`, or writes `POINT (X Y)`. Those may be metres, which seldom have so many decimals.
-fn exported_point(row: &Row) -> Option<Position> {
-    let columns =
-        [["x", "y"], ["point_x", "point_y"]].into_iter().find_map(|[x, y]| row.optional(x).zip(row.optional(y)));
-    let (x, y) = columns.or_else(|| {
-        let (kind, numbers) = row.optional("wkt")?.strip_suffix(')')?.split_once('(')?;
-        let mut numbers = numbers.split_whitespace();
-        numbers.next().zip(numbers.next()).filter(|_| kind.starts_with("POINT"))
-    })?;
-    let is_fine = [x, y].iter().any(|text| text.split_once('.').is_some_and(|(_, decimals)| decimals.len() > 3));
+/// A GIS names its columns `X` and `Y`, or writes `POINT (X Y)` or `MULTIPOINT ((X Y))`.
+fn exported_point<'a>(row: &'a Row) -> Option<[&'a str; 2]> {
+    let columns = |[x, y]: [&str; 2]| Some([row.optional(x)?, row.optional(y)?]);
+    [["x", "y"], ["point_x", "point_y"]].into_iter().find_map(columns).or_else(|| {
+        let (kind, numbers) = row.optional("wkt").or(row.optional("geometry"))?.strip_suffix(')')?.split_once('(')?;
+        let is_one_point =
+            kind.to_uppercase().trim_start_matches("MULTI").starts_with("POINT") && !numbers.contains(',');
+        let mut numbers = numbers.trim_matches(['(', ')']).split_whitespace();
+        Some([numbers.next()?, numbers.next()?]).filter(|_| is_one_point)
+    })
+}
+
+fn in_degrees([x, y]: [&str; 2]) -> Option<Position> {
     let (longitude @ -180.0..=180.0, latitude @ -90.0..=90.0) = (x.parse().ok()?, y.parse().ok()?) else { return None };
-    is_fine.then_some(Position { latitude, longitude })
+    ((longitude, latitude) != (0.0, 0.0)).then_some(Position { latitude, longitude })
+}
+
+/// Exported points may be in metres, which seldom have so many decimals. One row tells, since a GIS drops trailing zeros.
+fn has_points_in_degrees(table: &Table) -> bool {
+    let is_fine = |text: &&str| text.split_once('.').is_some_and(|(_, decimals)| decimals.len() > 3);
+    let tells = |point: [&str; 2]| point.iter().any(is_fine) && in_degrees(point).is_some();
+    // A row that cannot be read has its error given when the members are read.
+    let mut has_any = false;
+    _ = table.rows(|row| {
+        has_any |= exported_point(row).is_some_and(tells);
+        Ok(())
+    });
+    has_any
 }
 
 /// Reads the fleet's own record.
@@ -105,14 +121,14 @@ fn is_role(cell: &str) -> bool {
 }
 
 fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, Error>) -> Result<Vec<Member>, Error> {
-    let mut seen = BTreeSet::new();
+    let (mut seen, is_in_degrees) = (BTreeSet::new(), has_points_in_degrees(&table));
     table.rows(|row| {
         let (node, role) = (row.lone_node("node")?, row.parse("role")?);
         if !seen.insert(node) {
             return Err(row.error(format!("node {node} is listed twice")));
         }
         let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
-        let position = position_in(row).map_err(|cause| row.error(cause))?;
+        let position = position_in(row, is_in_degrees).map_err(|cause| row.error(cause))?;
         let mut member = Member { position, generation, revoked, ..Member::new(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
@@ -178,6 +194,8 @@ mod tests {
             ("a.csv", "X,Y,node,role,name\n-122.7501,38.5,7,sensor,Hut & well".into()),
             ("a.csv", "Node,Role,Name,POINT_X,POINT_Y\n7,sensor,Hut & well,-122.7501,38.5".into()),
             ("a.csv", "WKT,node,role,name\nPOINT (-122.7501 38.5),7,sensor,Hut & well".into()),
+            ("a.csv", "wkt,node,role,name\nMultiPoint Z ((-122.7501 38.5 90)),7,sensor,Hut & well".into()),
+            ("a.csv", ",node,role,name,geometry\n0,7,sensor,Hut & well,POINT (-122.7501 38.5)".into()),
             (
                 "a.GeoJSON",
                 geojson(named, r#""NODE": 7.0, "Role": "Sensor", "name": "Hut & well""#, "[-122.7501, 38.5, 90]"),
@@ -198,11 +216,19 @@ mod tests {
     }
 
     #[test]
+    fn a_site_at_round_degrees_is_read_if_another_has_decimals() {
+        let members = list("a.csv", "X,Y,node,role\n-122.75,38.5,1,post\n-122.7501,38.5,2,sensor").unwrap();
+        assert_eq!(members[0].position, Some(Position { latitude: 38.5, longitude: -122.75 }));
+    }
+
+    #[test]
     fn a_layer_in_metres_or_without_numbers_is_refused_with_the_cause() {
         let (site, in_utm) = (r#""node": 7, "role": "sensor""#, r#""crs": {"properties": {"name": "EPSG:32610"}},"#);
         for (name, text, cause) in [
             ("a.csv", "X,Y,node,role\n526000.1234,4261000,7,sensor".into(), "`X` may be a position"),
             ("a.csv", "X,Y,node,role\n12.5,40,7,sensor".into(), "`X` may be a position"),
+            ("a.csv", "X,Y,node,role\n1.2345,40,7,sensor\n0,0,8,sensor".into(), "`X` may be a position"),
+            ("a.csv", "WKT,node,role\n\"MULTIPOINT (1.2345 2, 3 4)\",7,sensor".into(), "`WKT` may be a position"),
             ("a.geojson", geojson("", site, "[526000, 4261000]"), "EPSG:4326"),
             ("a.geojson", geojson(in_utm, site, "[1, 2]"), "is in EPSG:32610"),
             ("a.geojson", geojson("", r#""node": 7.5, "role": "sensor""#, "[1, 2]"), "not a node number"),

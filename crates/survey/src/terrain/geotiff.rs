@@ -24,6 +24,8 @@ const PIXEL_IS_POINT: u16 = 2;
 const DATUMS: [u16; 9] = [4326, 4979, 4269, 4617, 6318, 4258, 4283, 7844, 4167];
 /// EPSG's codes for the two feet, and for NAVD 88 in each.
 const FEET: [u16; 4] = [9002, 9003, 8228, 6360];
+/// GDAL's tag for what it knows of a band, in XML.
+const BAND_TAG: Tag = Tag::Unknown(42112);
 const MOST_HEIGHTS: usize = 500_000_000;
 /// Anything outside these metres marks a void, whether or not the file declares it.
 const ON_EARTH_M: std::ops::Range<f64> = -500.0..9000.0;
@@ -61,15 +63,32 @@ pub fn read(path: &Path, map: &Map) -> Result<Tile> {
     };
     let (from, until) = (on_map(-1.0, 0.0), on_map(1.0, 2.0));
     let is_in_feet = [HEIGHT_UNIT_KEY, HEIGHT_SYSTEM_KEY].into_iter().filter_map(key).any(|code| FEET.contains(&code));
-    let raster = read_window(&mut tiff, size[0], [from, until], if is_in_feet { 0.3048 } else { 1.0 })?;
+    let to_metres = to_metres(&tiff.get_tag_ascii_string(BAND_TAG).unwrap_or_default(), is_in_feet)?;
+    let raster = read_window(&mut tiff, size[0], [from, until], to_metres)?;
     Ok(Tile { raster, first: at(from), step })
+}
+
+/// A band may declare a scale, an offset and a unit for its numbers.
+fn to_metres(band: &str, is_in_feet: bool) -> Result<impl Fn(f64) -> f64 + use<>> {
+    let item = |role: &str| Some(band.split_once(&format!("role=\"{role}\">"))?.1.split_once('<')?.0.trim());
+    let number =
+        |role, usual: f64| item(role).map_or(Ok(usual), str::parse).context(format!("its {role} is no number"));
+    let (scale, offset) = (number("scale", 1.0)?, number("offset", 0.0)?);
+    let unit = item("unittype").unwrap_or_default().to_lowercase();
+    let unit_m = match unit.as_str() {
+        _ if is_in_feet || ["ft", "foot", "feet"].iter().any(|word| unit.contains(word)) => 0.3048,
+        "cm" | "centimetre" | "centimeter" => 0.01,
+        "dm" | "decimetre" | "decimeter" => 0.1,
+        _ => 1.0,
+    };
+    Ok(move |value| (value * scale + offset) * unit_m)
 }
 
 fn read_window(
     tiff: &mut Decoder<BufReader<File>>,
     width: usize,
     [[left, top], [right, bottom]]: [[usize; 2]; 2],
-    unit_m: f64,
+    to_metres: impl Fn(f64) -> f64,
 ) -> Result<Raster> {
     let (columns, rows) = (right - left, bottom - top);
     ensure!(
@@ -78,19 +97,24 @@ fn read_window(
     );
     let void = tiff.get_tag_ascii_string(Tag::GdalNodata).ok().and_then(|text| text.trim().parse::<f64>().ok());
     let [chunk_width, chunk_height] = <[u32; 2]>::from(tiff.chunk_dimensions()).map(|side| side as usize);
+    let sizes = [Tag::TileByteCounts, Tag::StripByteCounts].into_iter().find_map(|tag| tiff.get_tag_u64_vec(tag).ok());
     let mut heights = vec![f32::NAN; columns * rows];
     for down in top / chunk_height..bottom.div_ceil(chunk_height) {
         for across in left / chunk_width..right.div_ceil(chunk_width) {
             let index = (down * width.div_ceil(chunk_width) + across) as u32;
+            // A sparse file leaves out the chunks that are all void.
+            if sizes.as_ref().is_some_and(|sizes| sizes.get(index as usize) == Some(&0)) {
+                continue;
+            }
             let chunk = numbers(tiff.read_chunk(index).map_err(|cause| match cause {
                 TiffError::UnsupportedError(cause) => anyhow!("{cause}; {CONVERT}"),
                 cause => anyhow!("{cause}; was it cut short?"),
             })?)?;
             for (line, y) in chunk.chunks(tiff.chunk_data_dimensions(index).0 as usize).zip(down * chunk_height..) {
                 for (&value, x) in line.iter().zip(across * chunk_width..) {
-                    let is_known = Some(value) != void && ON_EARTH_M.contains(&(value * unit_m));
+                    let is_known = Some(value) != void && ON_EARTH_M.contains(&to_metres(value));
                     if is_known && (left..right).contains(&x) && (top..bottom).contains(&y) {
-                        heights[(y - top) * columns + x - left] = (value * unit_m) as f32;
+                        heights[(y - top) * columns + x - left] = to_metres(value) as f32;
                     }
                 }
             }

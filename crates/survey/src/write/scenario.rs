@@ -41,10 +41,13 @@ fn settings(plan: &Plan, out: &mut String) -> fmt::Result {
     let served = plan.sensors.iter().filter(|sensor| sensor.service.is_some()).count();
     let reached = [("served", served > 0), ("visited", !plan.flights.is_empty())];
     let reached = Vec::from_iter(reached.into_iter().filter_map(|(name, is_used)| is_used.then_some(name)));
+    // A reading that just misses a drone waits one round for it, and rides for up to another.
+    let rounds_s = plan.flights.iter().map(|it| it.length_m / SPEED_MPS + (it.stops.len() + 1) as f64 * HOVER_S);
+    let duration_s = 1800.0 + (2.0 * rounds_s.fold(0.0, f64::max)).ceil();
     writeln!(
         out,
         "# Written by `embermesh survey`. It leaves out the sensors that nothing reaches.\n\
-         duration_s = 1800\norigin = [{:.7}, {:.7}]\n\n\
+         duration_s = {duration_s}\norigin = [{:.7}, {:.7}]\n\n\
          # Replace these with your sensors' own figures.\n\
          [power]\nvolts = 5\nsleep_ma = 100\nawake_ma = 130\nsending_ma = 250\nsun_hours = 3\ndark_days = 5",
         origin.latitude, origin.longitude
