@@ -23,10 +23,11 @@ const SPREAD_FOR_EACH: f32 = 0.25;
 const WIDEST_SPREAD: f32 = 0.9;
 
 impl Cell {
-    /// A cast waits for the rounds that this node knows of, and for an answer that it awaits.
+    /// A cast waits for the rounds that this node knows of, and for any answer that it awaits or owes.
     pub(super) fn open_for_cast(&self) -> Instant {
         let answers = self.children.values().filter_map(|child| child.answer_due_by(&self.station));
-        answers.fold(self.station.floor.settled_at(), Instant::max)
+        let call = self.parent.is_engaged(self.station.now).then_some(self.deadline);
+        answers.chain(call).fold(self.station.floor.settled_at(), Instant::max)
     }
 
     /// Where frames can avoid casts, those are no load.
@@ -53,13 +54,14 @@ impl Cell {
     pub(super) fn next_casting_turn(&self) -> Option<(NodeId, Instant)> {
         let (now, timing) = (self.station.now, &self.station.timing);
         let turns = self.casting_turns.filter(|turns| now < turns.until)?;
-        let child = self.children.get(&turns.peer)?;
-        if child.vigil.failures >= PATIENT_TRIES || child.waiting(Lane::Normal) > timing.frame_bytes {
+        let waiting = self.children.get(&turns.peer).map_or(0, |child| child.waiting(Lane::Normal));
+        if self.vigil(turns.peer)?.failures >= PATIENT_TRIES || waiting > timing.frame_bytes {
             return None;
         }
         let gone = Duration::from_nanos(((now - turns.began_at).as_nanos() % turns.every.as_nanos()) as u64);
         let last = turns.length.saturating_sub(timing.frame().mul_f32(EXCHANGE_FRAMES));
-        let spread = (SPREAD_FOR_EACH * child.terms().crowd.get().saturating_sub(1) as f32).min(WIDEST_SPREAD);
+        let crowd = self.neighbours.all.get(&turns.peer)?.terms.crowd.get();
+        let spread = (SPREAD_FOR_EACH * crowd.saturating_sub(1) as f32).min(WIDEST_SPREAD);
         let first = last.mul_f32(self.lot * spread);
         let wait = if gone <= last { first.saturating_sub(gone) } else { turns.every - gone + first };
         (!wait.is_zero()).then(|| (turns.peer, (now + wait).min(turns.until)))
