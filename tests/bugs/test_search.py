@@ -26,6 +26,11 @@ RANGES = {
     "sleep that once failed": (10_400_001_238, 1),
     "foreign packets": (10_950_000_000, 200),
     "keys": (11_000_000_000, 500),
+    "hubs that share sensors": (13_000_000_000, 20),
+    "sensors that wake with the sun": (13_100_000_000, 20),
+    "a hub's line": (13_200_000_000, 20),
+    "files amid reboots": (13_300_000_000, 20),
+    "slow modems": (13_400_000_000, 20),
 }
 
 

@@ -43,8 +43,8 @@ pub struct Tuning {
     /// compare, or where a packed length could betray a secret. See journal/packing-bodies.md.
     pub packing: bool,
     /// How this node's modems share their channels. With rounds a LoRa post serves 120 sensors in place of 24. They are
-    /// off because their nodes do not sleep, and long or fading paths do worse. Turn them on where sensors are within a
-    /// hop or two of a post. See journal/rounds-on-modems.md.
+    /// off because long or fading paths do worse. Turn them on where sensors are within a hop or two
+    /// of a post. See journal/rounds-on-modems.md.
     pub engine: Engine,
     pub copying: Copying,
 }

@@ -7,20 +7,23 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::Script;
 use embermesh_lab::faults::Action::{Kill, Start};
 use embermesh_lab::sim::{Harness, Mesh, Options};
+use embermesh_node::Tuning;
 use embermesh_workload::{Radio, Workload};
 
 const DAY_S: f64 = 86_400.0;
 
-fn radios() -> [Radio; 2] {
-    let ideal = Radio::ideal("modem", 50_000, 20.0, 240);
-    [Radio::ideal("ip", 1_000_000, 5.0, 1200), Radio { shared: true, collisions: true, overhead_us: 2000.0, ..ideal }]
+/// The modems are named for their engines.
+fn radios() -> [Radio; 3] {
+    let modem =
+        |name| Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal(name, 50_000, 20.0, 240) };
+    [Radio::ideal("ip", 1_000_000, 5.0, 1200), modem("contention"), modem("rounds")]
 }
 
 fn workload(roles: &[Role], radio: &Radio, period_s: f64) -> Workload {
     Workload { wake_every_s: Some(period_s), radios: vec![radio.clone()], ..Harness::workload(roles) }
 }
 
-/// Plays a story on both kinds of radio, beginning at several places in the period. The nodes have started at different
+/// Plays a story on each of those radios, beginning at several places in the period. The nodes have started at different
 /// moments, so their rota times differ unless `links` have joined them.
 fn play(roles: &[Role], links: &[(u32, u32)], period_s: f64, story: impl Fn(&mut Harness)) {
     play_on(&radios(), roles, links, period_s, story);
@@ -30,7 +33,8 @@ fn play_on(radios: &[Radio], roles: &[Role], links: &[(u32, u32)], period_s: f64
     for radio in radios {
         for (place, seed) in [0.02, 0.15, 0.4, 0.65, 0.9].into_iter().zip(1..) {
             println!("on {}, at {place} of the period", radio.name);
-            let options = Options { counts_kinds: true, ..Options::default() };
+            let tuning = Tuning { engine: radio.name.parse().unwrap_or_default(), ..Tuning::default() };
+            let options = Options { tuning, counts_kinds: true, ..Options::default() };
             let mut mesh = Harness::of(Workload { seed, ..workload(roles, radio, period_s) }, options);
             for node in 2..=roles.len() as u32 {
                 mesh.run_for(0.27 * period_s);
@@ -118,7 +122,12 @@ fn a_backlog_on_ip_radios_keeps_its_relays_awake_and_they_then_sleep_again() {
 #[test]
 #[should_panic(expected = "part of it waits")]
 fn a_backlog_on_modems_keeps_its_relays_awake_and_they_then_sleep_again() {
-    backlog_crosses_in_one_waking(&radios()[1..]);
+    backlog_crosses_in_one_waking(&radios()[1..2]);
+}
+
+#[test]
+fn a_backlog_in_rounds_keeps_its_relays_awake_and_they_then_sleep_again() {
+    backlog_crosses_in_one_waking(&radios()[2..]);
 }
 
 fn backlog_crosses_in_one_waking(radios: &[Radio]) {
@@ -173,7 +182,7 @@ fn two_meshes_that_each_have_a_post_find_each_other_when_a_message_needs_it() {
 fn the_readings_of_a_long_branch_on_modems_are_prompt() {
     let (roles, mut links) = (chain(51).0, chain(21).1);
     links.extend((22..=51).map(|leaf| (2 + leaf % 20, leaf)));
-    play_on(&radios()[1..], &roles, &links, 10.0, |mesh| {
+    play_on(&radios()[1..2], &roles, &links, 10.0, |mesh| {
         let (mut ids, mut is_prompt) = (Vec::new(), true);
         for second in 0..900_usize {
             let body: [u8; 60] = std::array::from_fn(|place| (place * place * (2 * second + 1) / 7) as u8);

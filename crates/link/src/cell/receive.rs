@@ -113,6 +113,7 @@ impl Cell {
 
     fn hear_call(&mut self, from: SocketAddr, call: &Call, bytes: usize) -> Option<()> {
         let (now, me, node) = (self.station.now, self.station.own.party, call.from.node);
+        let has_restarted = self.neighbours.all.get(&node).is_some_and(|it| it.party != call.from);
         self.neighbours.admit(me, (call.from, call.role), from, self.assumed_interval(), now)?;
         self.neighbours.hear_call(call, bytes, &self.station).then_some(())?;
         self.speaker = Some(node);
@@ -129,6 +130,11 @@ impl Cell {
             self.station.rival_heard_at = Some(now);
         }
         self.parent.vigil_mut(node).into_iter().for_each(|vigil| vigil.hear(now));
+        // A child that has restarted ignores its turns, and is not silent. The meeting stands meanwhile, in case of a replay.
+        if has_restarted && self.parent.vigil(node).is_some() && !self.parent.is_joining(node) {
+            let certificate = self.neighbours.certificate(node, &self.identity).map(Wire::to_bytes);
+            self.parent.invite(node, certificate.as_deref(), &self.station);
+        }
         call.beacon.is_some().then(|| self.hear_beacon(call));
         self.follow_price(node);
         self.heed_carrier(call);

@@ -67,6 +67,7 @@ impl Cell {
         }
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
+        let beacon_at = beacon_at.min(self.seeks_second_disk_at(duty, source));
         let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
@@ -113,6 +114,16 @@ impl Cell {
         self.deadline =
             self.next_loss().map_or(deadline, |(at, _)| deadline.min(at.max(now + Duration::from_micros(1))));
         None
+    }
+
+    /// A neighbour may pass between two beacons, so a node that is alone with an only copy sends more, out of its savings.
+    fn seeks_second_disk_at(&self, duty: &Duty, source: &mut dyn Outbound) -> Instant {
+        let is_alone = self.children.is_empty() && self.parent.crowd() == 0 && self.neighbours.elsewhere.is_empty();
+        if is_alone && self.crowd() <= FEW && source.lacks_second_disk() {
+            self.beacons.seeking_at.max(duty.plentiful_at().unwrap_or_default())
+        } else {
+            NEVER
+        }
     }
 
     /// Whether it has no route, and is about to have one.

@@ -100,6 +100,7 @@ pub struct Outbox {
     pulled: BTreeMap<(NodeId, Lane), u32>,
     distance: Option<u64>,
     has_only_copy: bool,
+    lacks_second_disk: bool,
 }
 
 impl Outbound for Outbox {
@@ -119,6 +120,10 @@ impl Outbound for Outbox {
 
     fn has_only_copy(&mut self, _: Lane) -> bool {
         self.has_only_copy
+    }
+
+    fn lacks_second_disk(&mut self) -> bool {
+        self.lacks_second_disk
     }
 
     fn distance(&mut self) -> Option<u64> {
@@ -305,6 +310,10 @@ impl Mesh {
 
     pub fn give_only_copy(&mut self, node: usize) {
         self.nodes[node].outbox.has_only_copy = true;
+    }
+
+    pub fn take_second_disk(&mut self, node: usize) {
+        self.nodes[node].outbox.lacks_second_disk = true;
     }
 
     pub fn restart(&mut self, node: usize) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Role};
 use embermesh_hop::station::Station;
+use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{CUT_OFF, Depth};
 use rand::Rng;
 
@@ -24,6 +25,9 @@ const LEAST_FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LISTENING: Duration = Duration::from_secs(15);
 /// Beacons take no more than one part in this many of a duty cycle.
 const EARNINGS_PART: u32 = 16;
+/// One that has an only copy and no neighbour pauses for this long, and so many frames at least.
+const SEEKING_PAUSE: Duration = Duration::from_secs(4);
+const SEEKING_FRAMES: u32 = 8;
 const USUAL_BYTES: usize = 30;
 
 pub struct Beacons {
@@ -32,13 +36,20 @@ pub struct Beacons {
     doublings: u32,
     /// When it will answer a neighbour that it could give a better route, unless another does first.
     answer_at: Option<Instant>,
+    /// When it would send the next for the sake of an only copy.
+    pub seeking_at: Instant,
 }
 
 impl Beacons {
     pub fn new(station: &mut Station) -> Self {
         let listening = LISTENING.min(station.timing.frame() * 4 * FIRST_PAUSE);
         let wait = if station.role == Role::Sensor { listening } else { station.timing.frame() / 4 };
-        Self { at: station.now + wait.mul_f32(station.dice.random_range(0.5..1.5)), doublings: 0, answer_at: None }
+        Self {
+            at: station.now + wait.mul_f32(station.dice.random_range(0.5..1.5)),
+            doublings: 0,
+            answer_at: None,
+            seeking_at: NEVER,
+        }
     }
 
     pub fn due(&self) -> Instant {
@@ -83,7 +94,10 @@ impl Beacons {
 
     /// One has gone, and has promised the next within a `pause`.
     pub fn handle_sent(&mut self, pause: Duration, station: &mut Station) {
-        self.at = station.now + pause.mul_f32(station.dice.random_range(0.75..1.0));
+        let part = station.dice.random_range(0.75..1.0);
+        self.at = station.now + pause.mul_f32(part);
+        let seeking = SEEKING_PAUSE.max(station.timing.frame() * SEEKING_FRAMES);
+        self.seeking_at = station.now + seeking.mul_f32(part);
         (self.doublings, self.answer_at) = (self.doublings.saturating_add(1), None);
     }
 }

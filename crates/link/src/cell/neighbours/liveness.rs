@@ -125,7 +125,10 @@ impl Cell {
         let silence =
             (frame * SILENT_FRAMES).max(least) + 5 * terms.pace() + terms.wait() + self.channel.time_to_earn(frame);
         let silence = if self.station.is_amid_rivals() && !can_move { 2 * silence } else { silence };
-        let silence = self.excused_silence(node).map_or(silence, |excused| silence.max(excused + LEAST_SILENCE));
+        if let Some(excused) = self.excused_silence(node) {
+            // It has let its summonses go unanswered too.
+            return Patience { tries: FEW_TRIES, silence: silence.max(excused + LEAST_SILENCE) };
+        }
         Patience { tries: if can_move || terms.books || is_challenged { FEW_TRIES } else { TRIES }, silence }
     }
 }

@@ -116,6 +116,19 @@ fn a_child_with_no_savings_spends_its_earnings_on_its_records() {
 }
 
 #[test]
+fn a_parent_invites_a_child_that_has_restarted_and_has_no_use_for_it() {
+    let mut mesh = Mesh::new(1);
+    mesh.engine = Engine::Rounds;
+    let [truck, sensor] = [Role::Truck, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
+    mesh.connect(truck, sensor, 0.0..FOREVER, 0.0);
+    mesh.run_until(60.0);
+    mesh.set_hops(sensor, 1);
+    mesh.restart(sensor);
+    mesh.run_until(70.0);
+    assert_eq!((mesh.nodes[truck].ups.len(), mesh.nodes[sensor].met.len()), (2, 1));
+}
+
+#[test]
 fn two_that_want_each_other_at_once_hold_one_meeting() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
@@ -167,4 +180,14 @@ fn a_reading_waits_for_a_casters_turn_and_an_alert_does_not() {
         mesh.run_until(210.0);
         within("the wait", mesh.nodes[0].waits(lane)[0], wait);
     }
+}
+
+#[test]
+fn an_only_copy_finds_a_neighbour_that_passes_between_two_beacons() {
+    let mut mesh = star(LORA, 1.0, 0, 0.0);
+    let sensor = mesh.add(Role::Sensor, &[LORA]);
+    mesh.connect(0, sensor, 500.0..515.0, 0.0);
+    mesh.take_second_disk(0);
+    mesh.run_until(510.0);
+    assert!(mesh.nodes[0].met.contains(&sensor));
 }
