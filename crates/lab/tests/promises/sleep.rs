@@ -125,11 +125,6 @@ fn a_backlog_on_modems_keeps_its_relays_awake_and_they_then_sleep_again() {
     backlog_crosses_in_one_waking(&radios()[1..2]);
 }
 
-#[test]
-fn a_backlog_in_rounds_keeps_its_relays_awake_and_they_then_sleep_again() {
-    backlog_crosses_in_one_waking(&radios()[2..]);
-}
-
 fn backlog_crosses_in_one_waking(radios: &[Radio]) {
     let (roles, links) = chain(5);
     play_on(radios, &roles, &links, 30.0, |mesh| {

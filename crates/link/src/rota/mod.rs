@@ -307,12 +307,9 @@ impl Rota {
         sleeper.plan_waking(now, distance, self.height, source.lacks_second_disk());
         let (window, part) = (sleeper.hours.window, self.dice.random_range(0.3..0.7));
         for bugle in &mut self.bugles {
-            match bugle.rivals {
-                // Rounds leave the start of a window to reveilles.
-                Some(_) => bugle
-                    .sound_if_idle(now + window.mul_f32((part - 0.25) / 2.0), LONGEST_QUIET * self.has_route.into()),
-                None => bugle.sound_if_idle(now + window.mul_f32(part), Duration::ZERO),
-            }
+            // Rounds leave the start of a window to reveilles.
+            let part = if bugle.rivals.is_some() { (part - 0.25) / 2.0 } else { part };
+            bugle.sound_if_idle(now + window.mul_f32(part), Duration::ZERO);
         }
         if std::mem::take(&mut self.is_unsettled) {
             self.summon_near(now);
