@@ -28,7 +28,21 @@ no summons. The same gate holds readings for a caster's turn.
 | Casts are no load, and readings wait for a caster's turn (with a mended estimate of the modems' delay) | `firmware`, members without the file at 700 s | 176 | 94 |
 | A cast waits while an answer is owed | `firmware`, steady p99 of readings | 26 s | 17 s (contention 9.7 s), but the file is about 15% slower |
 
-GATES
+## The gates are missed
+
+These are whole runs on seed 2, which was not used for tuning in full. They are from before backlogs went in bursts.
+
+| workload | measure | rounds | contention |
+| --- | --- | --- | --- |
+| `quiet-night` | readings' median, p99 and longest | 1.2, 15.5 and 48 s; one is late | 0.8, 9.2 and 21 s |
+| | tasks' p99 | 16.4 s | 14.5 s |
+| | time awake, median and most | 9.7% and 37% | 8.7% and 29% |
+| `order` | last member, and last receipt | 80 and 103 s; 123 tasks and 193 readings are late | 22 and 40 s |
+| `firmware` | median and last member | 873 and 1,815 s | 746 and 945 s |
+| | readings' p99, and how many are late | 24 s, 193 | 8 s, none |
+
+In the short `firmware`, both engines sent about as many casts, and rounds spent 1,800 s of airtime on all else, against 1,190 s. What goes down a
+lane unasked takes a call, a turn and an empty frame, and its three tries all fall within one turn of a hidden caster. `order` was not traced.
 
 ## What failed
 
@@ -53,7 +67,33 @@ take no silence for death.
 ## What stands between rounds and being the default
 
 The old engine's tests were played on rounds. `crates/link/tests/link/rounds/shared.rs` lists the 42 tests of the link that now play both, and
-the scripted meshes of sleep play both too. That found three faults, which are mended: a sensor went on knocking at a deaf post and never tried another, a modem
-that drops long frames got nothing through, and a node that was alone with an only copy did not beacon for it.
+the scripted meshes of sleep play both too. That found four faults, which are mended:
 
-LIST
+- A sensor went on knocking at a deaf post, and never tried another.
+- A modem that drops long frames got nothing through.
+- A node that was alone with an only copy did not beacon for it.
+- A parent went on calling a child that had restarted, for two minutes among sleepers, since the child was not silent.
+
+These remain, worst first. To play the lab's tests on rounds, change the default of `Tuning::engine`.
+
+1. **Late second copies, which can lose a message.** `crates/lab/tests/promises/cases/5000001186.jsonl` loses a task: a relay's rounds for a hidden child's
+   backlog drown its parent's calls. Of 150 seeds from 12,100,500,000, a second copy was late in 40, against 25, before only copies beaconed.
+2. **Meshes that do not drain in the time that a case has.** In seeds 5010000119 and 5010000680, links lose 29%, and a child has two parents that cannot hear
+   each other. Seed 5010000594 is at 1%. Of 700 seeds from 5,010,000,000, 15 failed midway through this work, against 4.
+3. **The three gates above.**
+4. **The lab's scripted meshes.** Of 416 in the files that have modems, 30 failed early in this work, and they have not been played again: 12 in
+   `found`, 4 each in `custody` and `lora`, 3 in `radios`, 2 each in `orders`, `passing` and `stranding::passes`, and one in `modem_waits`.
+5. **Twenty-one tests of the link** failed when last played, and are not in `shared.rs`. About a third assert the old engine's own datagrams or
+   rules. The others ask for speed: a backlog along eight hops had 2% of the rate in place of 10% (before bursts), a task beside a backlog waited ten round
+   trips in place of six, a dead peer took 6.9 s to give up in place of 6, and endless urgent talk between sensors drowned their post. A relay that is short of
+   airtime costs no more.
+6. **Not played on rounds:** `tests/bugs/test_meshes.py`, the scripts in `tests/bugs`, and the audit's shapes on modems. `status` has no counters of its own for rounds.
+
+## A changeover, and real processes
+
+Of 20 valleys that change from contention to rounds node by node, and 20 that change back, none lost anything (seeds from 13,500,000,000). The five other new
+kinds of valley lost nothing in 20 seeds each, on either engine.
+
+A LoRa star of 120 ran on real processes for 18 minutes, with readings of 20 random bytes, on a machine whose load was 80 to 300. Each sensor was killed
+or lost its power once, and the post twice, all within 370 s and before the cold start was over. All 2,055 messages arrived, but the last only 480 s after the last fault.
+The simulator is about as slow on that workload, with a median wait of 370 s: joins take the channel.
