@@ -79,10 +79,12 @@ These remain, worst first. To play the lab's tests on rounds, change the default
 1. **Late second copies, which can lose a message.** `crates/lab/tests/promises/cases/5000001186.jsonl` loses a task: a relay's rounds for a hidden child's
    backlog drown its parent's calls. Of 150 seeds from 12,100,500,000, a second copy was late in 40, against 25, before only copies beaconed.
 2. **Meshes that do not drain in the time that a case has.** In seeds 5010000119 and 5010000680, links lose 29%, and a child has two parents that cannot hear
-   each other. Seed 5010000594 is at 1%. Of 700 seeds from 5,010,000,000, 15 failed midway through this work, against 4.
+   each other. Seed 5010000594 is at 1%. Of 700 seeds from 5,010,000,000, 17 failed before backlogs went in bursts, against 4 on contention.
+   Seeds 5010000329, 5010000517 and 5010000659 also did not drain, and in four a radio passed 90%.
 3. **The three gates above.**
 4. **The lab's scripted meshes.** Of 416 in the files that have modems, 30 failed early in this work, and they have not been played again: 12 in
-   `found`, 4 each in `custody` and `lora`, 3 in `radios`, 2 each in `orders`, `passing` and `stranding::passes`, and one in `modem_waits`.
+   `found`, 4 each in `custody` and `lora`, 3 in `radios`, 2 each in `orders`, `passing` and `stranding::passes`, and one in `modem_waits`. Two sleeping meshes that each have a post
+   take over 30 s to find each other at one timing of five, so that test of sleep does not play rounds. Nor do the two that are open bugs on contention.
 5. **Twenty-one tests of the link** failed when last played, and are not in `shared.rs`. About a third assert the old engine's own datagrams or
    rules. The others ask for speed: a backlog along eight hops had 2% of the rate in place of 10% (before bursts), a task beside a backlog waited ten round
    trips in place of six, a dead peer took 6.9 s to give up in place of 6, and endless urgent talk between sensors drowned their post. A relay that is short of
