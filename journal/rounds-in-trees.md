@@ -72,6 +72,9 @@ These are from seeds that were not used for tuning. The light meshes and the fir
 | grid of 40 at ten times the load | alerts take 20 s at the median, and up to 172 s |
 | road of 6 at ten times the load | 43 s, and up to 151 s |
 
+With the final code, the grid of 55 held on two seeds (p99 23 and 25 s), that of 60 on the one that was tried (26 s), and the road had a
+p99 of 7.6 s.
+
 Three full meshes of several hops at a duty cycle of 1% all still collapse.
 
 ## What bounds the misses
@@ -91,4 +94,5 @@ Nothing makes a cell give way to another cell's urgent claim.
 
 **The loss in seed 5000002565.** A sensor at 1% has 77 frames of airtime before it burns, and must copy 47 frames of tasks. A tenth
 are lost, and three tenths come up to 20 s late, which rounds take for lost. So it needs about 75, with nothing to spare for a
-truck that passes. The meeting now begins as soon as the post is heard, and that was not enough. Taking late frames is the next thing to try.
+truck that passes. Nothing here was enough for it. The seed has passed since backlogs have gone in bursts, but the margin is
+as thin, and no test pins it. Taking late frames is the next thing to try.
