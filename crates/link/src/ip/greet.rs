@@ -100,6 +100,11 @@ impl IpLink {
         match proven {
             Some((meeting, Intent::Open)) => self.handle_open(id, route, call.incarnation, meeting),
             Some((meeting, intent)) => self.handle_close(id, route, call.incarnation, meeting, intent),
+            None if !is_beacon && !restarted && self.is_unconfirmed(id) => {
+                // The peer dropped its answer before a frame reached it, so it can read no probe.
+                self.end_meeting(id);
+                self.handle_hello(id, route, call.incarnation)
+            }
             None if in_meeting && !restarted => self.handle_call_in_meeting(id, route, is_beacon),
             None if is_beacon && restarted => self.greet(id, route, call.incarnation, Step::Replying),
             None if is_beacon => self.greet(id, route, call.incarnation, Step::Calling),
@@ -137,6 +142,14 @@ impl IpLink {
             self.plan(owner);
         }
         false
+    }
+
+    /// Whether a handshake ended too long ago for an earlier call to be on its way, and its meeting is still not up.
+    fn is_unconfirmed(&self, id: NodeId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| {
+            peer.meeting.as_ref().is_some_and(|meeting| meeting.follows_handshake && !meeting.is_up())
+                && peer.opened_at.is_some_and(|at| self.now - at > PATIENCE)
+        })
     }
 
     fn handle_call_in_meeting(&mut self, id: NodeId, route: Route, is_beacon: bool) {

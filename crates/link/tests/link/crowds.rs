@@ -1,5 +1,7 @@
 //! Crowds of strangers that appear at once around a hub, and cannot hear each other.
 
+use std::time::Duration;
+
 use embermesh_bundle::Role;
 use embermesh_link::Lane;
 use embermesh_radio::{Contact, Profile};
@@ -130,4 +132,39 @@ fn hundreds_on_one_slow_channel_meet_their_hub_within_two_minutes() {
 #[should_panic(expected = "they are still strangers")]
 fn over_800_on_one_slow_channel_meet_their_hub_within_an_hour() {
     assert_eq!(strangers_after(3600.0, (SLOWEST, Role::Drone, 900)), 0, "they are still strangers");
+}
+
+/// Node 0 has a backlog for node 1, and a dozen other neighbours.
+fn sending_hub(hub: Role) -> Mesh {
+    let mut mesh = Mesh::star(FIELD, [hub, Role::Sensor], 13, 0.0);
+    mesh.run_until(60.0);
+    mesh.flood(0, 1, Lane::Normal);
+    mesh
+}
+
+/// All that is sent to node 0 is held up by a queue that grows and shrinks.
+fn queue_until(mesh: &mut Mesh, seconds: f64) {
+    while mesh.seconds() < seconds {
+        let delay = Duration::from_secs_f64(0.3 + mesh.seconds() % 4.0 / 8.0);
+        mesh.detour = Some(Box::new(move |to, _| Some(if to.0 == 0 { delay } else { Duration::ZERO })));
+        mesh.run_until(mesh.seconds() + 0.5);
+    }
+}
+
+#[test]
+fn only_a_post_keeps_its_share_of_a_fast_crowds_channel_when_answers_are_late() {
+    for (hub, share) in [(Role::Post, 0.08..0.12), (Role::Truck, 0.0..0.03)] {
+        let mut mesh = sending_hub(hub);
+        queue_until(&mut mesh, 90.0);
+        let bits = 8.0 * mesh.nodes[1].bytes_from(0, 70.0..90.0) as f64;
+        within(&format!("the share of a {hub:?}"), bits / 20.0 / FIELD.rate_bps as f64, share);
+    }
+}
+
+#[test]
+fn a_post_whose_answers_are_late_meets_a_fast_crowd_within_eight_seconds() {
+    let mut mesh = sending_hub(Role::Post);
+    add_crowd(&mut mesh, (FIELD, Role::Drone, 70), 70.0, 0.0);
+    queue_until(&mut mesh, 78.0);
+    assert_eq!(mesh.nodes[0].met.len(), 13 + 70);
 }

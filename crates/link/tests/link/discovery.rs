@@ -46,6 +46,22 @@ fn strangers_meet_well_within_a_minute_on_the_worst_radio() {
     }
 }
 
+/// Lost answers make the offering end patient. Its frames are then lost for longer than the other end keeps its answer.
+#[test]
+fn a_handshake_that_one_end_has_forgotten_is_made_again_at_once() {
+    const ANSWER: u8 = 0x0a;
+    for healed in (25..60).step_by(5).map(f64::from) {
+        let mut mesh = Mesh::pair(FIELD, 0.0);
+        mesh.filter = Some(Box::new(move |datagram| match datagram.bytes[0] {
+            ANSWER => datagram.at > 10.0,
+            0x40.. => datagram.at > healed,
+            _ => true,
+        }));
+        mesh.run_until(200.0);
+        within(&format!("wait from {healed} s"), mesh.nodes[0].ups[0].0 - healed, ..5.0);
+    }
+}
+
 #[test]
 fn heavy_loss_seldom_ends_an_idle_meeting() {
     let mut mesh = Mesh::star(FIELD, [Role::Post, Role::Sensor], 20, 0.3);

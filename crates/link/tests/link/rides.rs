@@ -73,3 +73,52 @@ fn only_a_busy_radio_among_carriers_keeps_a_record_waiting_for_a_ride() {
         within("wait", mesh.nodes[9].received[0].wait, wait);
     }
 }
+
+/// When node `from` sent its datagrams that begin with such a byte.
+fn taped(mesh: &Mesh, from: u32, first: impl Fn(u8) -> bool) -> Vec<f64> {
+    mesh.tape.iter().flatten().filter(|one| one.from.0 == from && first(one.bytes[0])).map(|one| one.at).collect()
+}
+
+/// A calm crowd of drones, whose first two expect queues if they `are_warned`.
+fn calm_swarm(are_warned: bool) -> Mesh {
+    let mut mesh = Mesh::star(FIELD, [Role::Drone; 2], 12, 0.0);
+    mesh.run_until(200.0);
+    let now = mesh.now;
+    mesh.nodes[..2].iter_mut().filter(|_| are_warned).for_each(|node| node.link.expect_queues(now));
+    mesh.tape = Some(Vec::new());
+    mesh
+}
+
+#[test]
+fn a_radio_that_expects_queues_is_contested_for_a_minute() {
+    let mut mesh = calm_swarm(true);
+    mesh.send_thriftily(0, 1, 20, 2.0);
+    mesh.run_until(261.0);
+    mesh.send_thriftily(0, 1, 20, 2.0);
+    mesh.run_until(270.0);
+    within("wait", mesh.nodes[1].received[0].wait, 2.0..2.2);
+    within("wait a minute later", mesh.nodes[1].received[1].wait, ..0.2);
+}
+
+#[test]
+fn among_busy_carriers_an_acknowledgement_waits_a_second_and_draws_no_probe() {
+    let mut mesh = calm_swarm(true);
+    mesh.send(0, 1, Lane::Normal, 20, 1);
+    mesh.run_until(205.0);
+    let [sent, acknowledged] = [0, 1].map(|node| taped(&mesh, node, |first| first >= 0x40));
+    assert_eq!((sent.len(), acknowledged.len()), (1, 1));
+    within("delay", acknowledged[0] - sent[0], 0.9..1.1);
+}
+
+#[test]
+fn a_hub_that_knows_its_rate_sends_few_marks_as_a_fast_crowd_comes_by() {
+    const MARK: u8 = 0x0b;
+    let mut mesh = calm_swarm(false);
+    mesh.flood(0, 1, Lane::Normal);
+    for second in 205..225 {
+        let passer = mesh.add(Role::Drone, &[FIELD]);
+        mesh.connect(0, passer, f64::from(second)..FOREVER, 0.0);
+    }
+    mesh.run_until(230.0);
+    within("marks", taped(&mesh, 0, |first| first == MARK).len() as f64, 20.0..80.0);
+}
