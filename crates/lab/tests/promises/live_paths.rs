@@ -250,6 +250,39 @@ fn a_spare_waits_for_its_source_only_in_a_swarm_and_never_beyond_the_promise() {
     assert!(on_patrol_s < 5.0 && (50.0..62.0).contains(&in_a_swarm_s), "{on_patrol_s}, {in_a_swarm_s}");
 }
 
+/// Sensor 2 is passed by 16 drones, and then takes a `backlog` of readings alone. It has just got a route to post 1 through truck 3.
+fn source_as_a_rush_begins(backlog: usize) -> (Harness, Vec<MessageId>) {
+    let mut mesh = Harness::unpacked(&[vec![Role::Post, Role::Sensor, Role::Truck], vec![Role::Drone; 16]].concat());
+    for drone in 4..20 {
+        mesh.connect(2, drone);
+        mesh.run_for(8.0);
+        mesh.cut(2, drone);
+    }
+    mesh.connect(1, 3);
+    mesh.run_for(20.0);
+    let sent = (0..backlog).map(|_| mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
+    mesh.run_for(60.0);
+    mesh.connect(2, 3);
+    (mesh, sent)
+}
+
+#[test]
+fn a_rush_on_a_fast_radio_begins_with_eight_quiet_seconds() {
+    let (mut mesh, sent) = source_as_a_rush_begins(1);
+    let delay_s = delay_s(&mut mesh, sent[0], 60.0).unwrap();
+    assert!((8.0..12.0).contains(&delay_s), "{delay_s} s");
+}
+
+#[test]
+fn a_fresh_reading_passes_its_backlog_in_a_rush_on_a_fast_radio() {
+    let (mut mesh, _) = source_as_a_rush_begins(5000);
+    mesh.run_for(12.0);
+    let fresh = mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap();
+    delay_s(&mut mesh, fresh, 60.0).unwrap();
+    let ahead = mesh.delivered(1).len();
+    assert!(ahead < 4000, "{ahead} came first");
+}
+
 /// Drone 3 has sensor 2's reading. In each round it passes 16 other drones, and then spends 40 s beside truck 4, which
 /// meets post 1. Returns the round in which the reading arrives.
 fn round_of_arrival_through_a_swarm() -> Option<u32> {
