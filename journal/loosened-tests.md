@@ -861,3 +861,13 @@ A second reader found it as strict.
 Two tests in `test_mqtt_faults.py` cut the link or froze the post when the word "fire" went to the broker. An alarm has that word too. So the fault could come before the alert's own
 publication, and `test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired` also froze the restarted post for good. Both now wait for the alert's topic,
 which is the moment that they had before. Their waits and demands are the same. No second reader has checked this yet.
+
+## Rounds and logs, read a second time
+
+| check | verdict |
+| --- | --- |
+| The limits in `link/tests/link/rounds/carriers.rs` were relaxed before the file first landed. | No check that had landed is looser, and the first limits are not on record. They guard the measured gains, and state no promise: 140 kB against 148 kB measured, and a median of 4 s against 2.8 s. Two are **weak**. Two hidden drones have 60 s for 80 kB, which they may manage without the long gap. The slowest contact on a full channel may take 30 s. |
+| 42 tests of modems also run on rounds. | As strict. They are the same functions with the same limits. Under rounds the mesh makes each node want its few neighbours, as a real node would have to. The other tests of modems do not run on rounds, and those of `modems/carriers.rs` are among them. |
+| `rounds::pairs` demands more of a parent's backlog. | Stricter. |
+| The lab's tests of sleep gained rounds as a third radio. | As strict for the first two radios. Three tests leave rounds out, and rounds are known to miss one of them, which is not played as an expected failure. |
+| With `copying = "logs"`, `sim` does not check the bound of 32 copies of a control message. | As strict by default. **Looser** with logs. The limit of 512 flows takes its place only on sensors, so nothing but room bounds the copies on hubs. The manual now says that the bound is gone. It needs a successor before logs become the default. |

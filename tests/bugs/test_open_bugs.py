@@ -36,8 +36,8 @@ def simulate(workload, out):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-def replay(case, may_show):
-    done = play(BINARY, "sim", "--replay", case)
+def replay(case, may_show, **settings):
+    done = play(BINARY, "sim", "--replay", case, **settings)
     if done.returncode != 0:
         verdict = re.search(r"^The case fails: (.*)", done.stdout, re.MULTILINE)
         assert verdict, done.stdout + done.stderr
@@ -71,6 +71,22 @@ def test_real_processes_do_right(line):
 @pytest.mark.parametrize("seed", allowed("seeds.txt"))
 def test_a_seed_of_the_fault_search_passes(seed):
     replay(seed, allowed("seeds.txt")[seed])
+
+
+@pytest.mark.parametrize("seed", allowed("rounds.txt"))
+def test_a_seed_passes_under_rounds(seed):
+    replay(seed, allowed("rounds.txt")[seed], EMBERMESH_ENGINE="rounds")
+
+
+@pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/rounds/*.jsonl")), ids=lambda it: it.stem)
+def test_rounds_lose_nothing_at_any_timing(case, tmp_path):
+    for varied in at_timings(case, range(TIMINGS), tmp_path):
+        replay(varied, {"lost", "owed by no synced disk"}, EMBERMESH_ENGINE="rounds")
+
+
+@pytest.mark.parametrize("seed", allowed("logs.txt"))
+def test_a_seed_passes_with_logs(seed):
+    replay(seed, allowed("logs.txt")[seed], EMBERMESH_COPYING="logs")
 
 
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)
