@@ -860,7 +860,16 @@ A second reader found it as strict.
 
 Two tests in `test_mqtt_faults.py` cut the link or froze the post when the word "fire" went to the broker. An alarm has that word too. So the fault could come before the alert's own
 publication, and `test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired` also froze the restarted post for good. Both now wait for the alert's topic,
-which is the moment that they had before. Their waits and demands are the same. No second reader has checked this yet.
+which is the moment that they had before. Their waits and demands are the same.
+
+A second reader found both as strict. In 0.6.0 only the alert's own publication had the word, and only that publication has the topic now: alarms go to
+`embermesh/1/alarms`, and the bridge subscribes to no such topic. The first test still demands that the cut happened, and the second that the consumer had the alert.
+
+## A reader's pause on a page that stalls
+
+`test_console_reading.py` rested 1.1 s by the test's clock, in which the page must look twice, 0.7 s apart. On a loaded machine the page missed a look, rightly held the words
+unread, and ignored the one press. Stalls of up to 0.9 s that were put into the page made it fail so. The same 1.1 s now pass among the page's own timers. The presses and
+demands are the same. No second reader has checked this yet.
 
 ## Rounds and logs, read a second time
 

@@ -14,8 +14,12 @@ ZOOMS = [1, 2, 4]
 INPUTS = ["mouse", "touch", "keys"]
 ROW = "#banner li"
 BUTTON = f"{ROW} [data-action=acknowledge]"
-# Longer than the page lets a button or a word settle.
-PAUSE_MS = 1100
+# 1.1 s, which is longer than the page lets a button or a word settle. It waits among the page's own timers, so that on a
+# loaded machine the page still gets a look before those 0.7 s and one after them.
+PAUSE = """async () => {
+  await new Promise(requestAnimationFrame);
+  for (const ms of [200, 700, 200]) await new Promise((resolve) => setTimeout(resolve, ms));
+}"""
 
 # Notes at every frame whether the word is on the screen. It shares nothing with the page's own reckoning.
 WITNESS = """() => {
@@ -73,7 +77,7 @@ class Operator:
         page.locator("#banner-rows").evaluate("(list) => list.scrollTop = list.scrollHeight")
         x, y = button.evaluate("(it) => { const box = it.getBoundingClientRect(); return [box.x, box.y]; }")
         self.pan_to(x, max(0, y - 10))
-        page.wait_for_timeout(PAUSE_MS)
+        page.evaluate(PAUSE)
         if how == "keys":
             page.keyboard.press("Enter")
         else:
@@ -94,7 +98,7 @@ class Operator:
         for top, y, x in itertools.product(tops, ys, xs):
             rows.evaluate(f"(list) => list.scrollTop = {top}")
             self.pan_to(x, y)
-            self.page.wait_for_timeout(PAUSE_MS)
+            self.page.evaluate(PAUSE)
 
 
 def draw(seed, zoom):
@@ -117,7 +121,7 @@ def test_an_alert_is_acknowledged_once_it_has_been_read_and_never_before(rig, pa
     page.evaluate(WITNESS)
     alert_from(sensor, text)
     expect(page.locator(ROW)).to_have_count(1)
-    page.wait_for_timeout(PAUSE_MS)
+    page.evaluate(PAUSE)
     for how in INPUTS:
         operator.press(how)
         page.wait_for_timeout(300)
