@@ -32,4 +32,17 @@ The log keeps the indexes of its alerts and tasks, so neither a page nor the new
 In the script with two million readings, on a machine at a load of 45, the application had taken 151,000 of 500,000 when the alert was raised, and got it in under 0.5 s.
 It costs two more commits for each page that has alerts ahead of their turn, and nothing otherwise.
 
+## What a second reading found
+
+- **Clients of 0.6.0 stopped at the first such page.** Its `recv`, gateway and Rust client parse a position, and the manual has a node upgraded before them. Packing the stretch
+  into the high bits of the old fields would have put limits on indexes and revisions. Their requests look like the new ones. But they print a position afresh, so each inbox position
+  now has a leading zero that they drop, and alerts do not pass for a position that lacks it. They do for a read with no position, or the first `recv` would not show
+  an alert first. So an old `recv` that has never read at this node can still fail.
+- **An owner with no record starved in a fire.** Each new alert raised the mark, and so called for another prelude. With one alert between any two reads, it got nothing until the alerts
+  alone filled a page. A page now ends its alerts at the mark while some under the mark have yet to be shown.
+- **Acknowledging such an alert by id** marked all the readings before it as served, so they ended `in_doubt` and not `expired`.
+- **A former owner was told `follows_on`** although another had taken an alert meanwhile, since the head had not moved. Its record then vouched for a time in which it had missed one.
+
+`restores::alerts::posts` searches further, with two posts, small stores, lost replies and an owner that refuses a class and acknowledges by id.
+
 **Tests.** `restores::alerts`, which includes a seeded search over partial pages, cancellations, power cuts and restores, with and without a record.

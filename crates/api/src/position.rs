@@ -25,6 +25,9 @@ pub struct Position {
     pub page_end: u64,
     /// It also acknowledges the alerts here, which its page had before their turn.
     pub alerts: Stretch,
+    /// Whoever presents this can keep `alerts`. Rust clients before 0.7.0 refuse a position that names any, and they drop
+    /// this mark, which is a leading zero.
+    pub may_name_alerts: bool,
     /// Releases before 0.4.0 gave none.
     pub origin: Option<Origin>,
 }
@@ -121,7 +124,8 @@ impl Position {
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Place { epoch, revision, index } = self.place;
-        write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })?;
+        let (late, mark) = (if self.is_late { "late" } else { "" }, if self.may_name_alerts { "0" } else { "" });
+        write!(f, "{epoch}.{revision}.{late}{mark}{index}")?;
         if self.page_end > index {
             write!(f, "of{}", self.page_end)?;
         }
@@ -151,7 +155,8 @@ impl FromStr for Position {
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
             let page_end = page_end.parse().ok().filter(|&end| end >= place.index)?;
-            Some(Self { place, is_late, page_end, alerts, origin })
+            let may_name_alerts = index.len() > 1 && index.starts_with('0');
+            Some(Self { place, is_late, page_end, alerts, may_name_alerts, origin })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -231,8 +236,8 @@ mod tests {
             forgotten: 0,
         });
         let alerts = Stretch::default();
-        let late = Position { place, is_late: true, page_end: 5, alerts, origin };
-        let ahead = Position { alerts: Stretch { start: 70, end: 90 }, ..late };
+        let late = Position { place, is_late: true, page_end: 5, alerts, may_name_alerts: false, origin };
+        let ahead = Position { alerts: Stretch { start: 70, end: 90 }, may_name_alerts: true, ..late };
         assert_eq!(ahead.to_string().parse().ok(), Some(ahead));
         assert_eq!(late.to_string().parse().ok(), Some(late));
         let text = late.to_string();
@@ -240,9 +245,9 @@ mod tests {
         assert_eq!(text, "000000000007.2.late3of5.alert.4.000000000005.000000000006.2.1");
         let cuts = text.match_indices('.').filter_map(|(at, _)| text[..at].parse().ok());
         assert_eq!(cuts.collect::<Vec<Position>>(), [Position { origin: None, ..late }]);
-        let text = Position { place, is_late: false, page_end: 3, alerts, origin: None }.to_string();
+        let text = Position { is_late: false, page_end: 3, origin: None, ..late }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
-            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3, alerts, origin: None }));
+            assert_eq!(text.parse().ok(), Some(Position { is_late: false, page_end: 3, origin: None, ..late }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

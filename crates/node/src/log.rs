@@ -410,6 +410,7 @@ impl<B: Batch> Log<B> {
             is_late: false,
             page_end: index,
             alerts: Stretch::default(),
+            may_name_alerts: B::KIND == Kind::Inbox,
             origin: Some(origin),
         }
     }

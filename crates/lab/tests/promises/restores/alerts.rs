@@ -1,5 +1,7 @@
 //! An alert passes a backlog in the inbox, and keeps every promise on the way.
 
+mod posts;
+
 use std::collections::BTreeSet;
 
 use embermesh_api::Watch;
@@ -62,6 +64,75 @@ fn an_owner_with_no_record_gets_a_prelude_before_it_so_a_restore_does_not_call_i
     device.work();
     device.mesh.run_for(120.0);
     assert_eq!(device.mesh.outcomes(alert).last(), Some(&InDoubt));
+}
+
+#[test]
+fn an_owner_with_no_record_is_served_although_another_comes_before_each_of_its_reads() {
+    for wait_s in [0, 1] {
+        let mut device = Device::new(None);
+        device.send(Reading, [DAY_S; 60]);
+        let (mut sent, mut had) = (Vec::new(), Vec::new());
+        for _ in 0..8 {
+            sent.extend(device.send(Alert, [DAY_S]));
+            let page = device.read_once(10, wait_s);
+            device.position = Some(page.next);
+            had.extend(page.items.iter().map(|(entry, _)| id_of(entry)).filter(|id| id.flow.class == Alert));
+        }
+        assert!(had.starts_with(&sent[..6]), "{had:?}");
+    }
+}
+
+#[test]
+fn acknowledging_it_by_id_serves_none_of_the_readings_that_it_passed() {
+    for mut device in with_and_without_a_record() {
+        let (readings, [alert]) = (device.send(Reading, [20.0; 30]), device.send(Alert, [DAY_S]));
+        assert_eq!(device.read(1).items.len(), 1);
+        device.mesh.call(2, Request::AcknowledgeAhead(Reader::default(), vec![alert]));
+        device.take(0);
+        device.take(0);
+        device.mesh.run_for(60.0);
+        device.work();
+        device.mesh.run_for(120.0);
+        assert_eq!(device.mesh.outcomes(alert), [Delivered]);
+        assert!(readings.iter().all(|&id| device.mesh.outcomes(id).last() == Some(&Expired)));
+    }
+}
+
+#[test]
+fn a_former_owner_learns_that_another_has_taken_it() {
+    let mut device = Device::new(Some(Record::default()));
+    device.send(Reading, [DAY_S; 30]);
+    let [alert] = device.send(Alert, [DAY_S]);
+    let mut read = |name: &str, from, max_entries| {
+        let (reader, wait) = (Reader { name: name.into(), claim: Claim::TakeOver }, Duration::from_secs(1));
+        let request = Request::ReadInboxAs(reader, Read { from, max_entries, wait });
+        let Reply::Inbox(page) = device.mesh.call(2, request) else { panic!() };
+        page
+    };
+    let mut page = read("another", None, 0);
+    while page.items.is_empty() {
+        page = read("another", Some(page.next), 1);
+    }
+    assert_eq!(id_of(&page.items[0].0), alert);
+    read("another", Some(page.next), 0);
+    assert!(!read("", device.position, 0).continuity.follows_on);
+}
+
+#[test]
+fn it_passes_in_a_store_that_its_backlog_has_filled() {
+    for record in [Some(Record::default()), None] {
+        let mut device = Device::among(with_small_stores(&[Role::Post, Role::Sensor], &[2]), record);
+        let mut sent = device.mesh.readings(1, 2, 600);
+        device.mesh.run_for(60.0);
+        assert!(device.mesh.status(2).inbox_unread < 600);
+        sent.extend(device.send(Alert, [DAY_S; 3]));
+        let mut had = device.take(3);
+        assert!(had.iter().map(|(id, _)| id).eq(&sent[600..]), "{had:?}");
+        (0..10).for_each(|_| had.extend(device.work()));
+        had.sort_unstable();
+        sent.sort_unstable();
+        assert!(had.into_iter().eq(sent.into_iter().map(|id| (id, true))));
+    }
 }
 
 #[test]

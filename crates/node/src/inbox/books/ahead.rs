@@ -106,6 +106,10 @@ impl Ahead {
         }
     }
 
+    pub fn has_acknowledged_since(&self, revision: u64) -> bool {
+        revision < self.entries.revision
+    }
+
     pub fn was_shown_as_skipped(&self, index: u64) -> bool {
         self.entries.late.contains(index) || self.entries.shown.contains(index)
     }

@@ -67,7 +67,7 @@ pub struct Recall {
     presented: Option<(Record, Stamp)>,
     reader: String,
     /// As [`embermesh_api::Continuity`] says it of the last read.
-    reader_follows_on: bool,
+    pub reader_follows_on: bool,
     last_position: Option<Position>,
     reads: u8,
     /// The owner has changed in this start, and the record that the node expects may be the former one's.
@@ -106,12 +106,12 @@ impl Recall {
         self.presented.is_none() && self.reads < READS_TO_ANSWER
     }
 
-    pub fn reader_follows_on(&self) -> bool {
-        self.reader_follows_on
-    }
-
     pub fn has_a_position(&self) -> bool {
         self.last_position.is_some()
+    }
+
+    pub fn takes_alerts_ahead(&self) -> bool {
+        self.last_position.is_none_or(|position| position.may_name_alerts)
     }
 
     pub fn handle_prelude(&mut self) {

@@ -103,7 +103,7 @@ impl Clerk<'_> {
     pub fn continuity(&self) -> Continuity {
         let recall = &self.books.recall;
         Continuity {
-            follows_on: recall.reader_follows_on(),
+            follows_on: recall.reader_follows_on,
             uptime: self.io.clock.uptime(),
             waited: self.books.log.waiter.as_ref().map(|waiter| self.io.now() - waiter.since).unwrap_or_default(),
             wants_record: !recall.is_presented(),

@@ -17,11 +17,19 @@ impl Desk {
     pub(super) fn alerts_ahead(&mut self, clerk: &mut Clerk, most: usize, end: u64) -> Option<Vec<(Entry, Position)>> {
         let head = clerk.books.log.acknowledged();
         let page_end = clerk.books.ahead.end_of_page(head, most as u64);
-        if most == 0 || clerk.books.waiting_alerts(page_end..end).next().is_none() {
+        if most == 0
+            || !clerk.books.recall.takes_alerts_ahead()
+            || clerk.books.waiting_alerts(page_end..end).next().is_none()
+        {
             return Some(Vec::new());
         }
+        let allowed = clerk.books.served.alerts_end();
         let (mut items, mut alerts, mut bytes) = (Vec::new(), Stretch::default(), 0);
         for (index, id, pieces) in clerk.books.waiting_alerts(head..end).collect::<Vec<_>>() {
+            // Each newcomer would otherwise put off the page by another prelude.
+            if index >= allowed && alerts.end > page_end.max(self.alerts_shown_end) && alerts.end <= allowed {
+                break;
+            }
             match self.standing(clerk, index, id, pieces) {
                 EntryState::Ready(alert) => {
                     alerts = Stretch { start: if items.is_empty() { index } else { alerts.start }, end: index + 1 };
@@ -38,7 +46,7 @@ impl Desk {
         }
         if alerts.end <= page_end {
             Some(Vec::new())
-        } else if alerts.end <= clerk.books.served.alerts_end() {
+        } else if alerts.end <= allowed {
             Some(items)
         } else {
             // Reading is what frees a full store, so with no room they wait for their turn.

@@ -134,7 +134,8 @@ impl Desk {
         if let Some(permit) = last_permit {
             clerk.books.log.revise(&permit, clerk.io.vault);
             // The owner may only have watched them, and they must not expire meanwhile.
-            let end = entries.last().map_or(0, |(index, ..)| index + 1);
+            let unserved = entries.iter().rfind(|(index, id, _)| !clerk.books.served.has(*index, id.class));
+            let end = unserved.map_or(0, |(index, ..)| index + 1);
             clerk.books.served.handle_page_in_hand(end, clerk.io.vault);
         }
         outcome

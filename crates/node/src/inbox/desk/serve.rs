@@ -38,7 +38,7 @@ impl Desk {
         let now = clerk.io.now();
         let is_new_owner = clerk.books.log.admit(reader, read, now, clerk.io.vault)?;
         let permit = clerk.io.vault.permit_to_free(0)?;
-        let was_open = clerk.books.log.is_open();
+        let (was_open, mut has_missed_some) = (clerk.books.log.is_open(), false);
         if read.from.is_some_and(|position| clerk.books.log.is_foreign(position)) {
             self.acknowledge_named_before_loss(clerk)?;
             // The application is ahead of this disk, so it may have had any entry that is still here.
@@ -50,6 +50,8 @@ impl Desk {
             clerk.note_served_ahead();
             self.pass_entries(clerk, clerk.books.log.end(), |_, clerk, id, pieces| clerk.cast_doubt(id, pieces))?;
         } else if let Some(position) = read.from.filter(|it| clerk.books.log.lost_position() != Some(it.reach())) {
+            // What another owner has acknowledged out of turn has not moved the head.
+            has_missed_some = is_new_owner && clerk.books.ahead.has_acknowledged_since(position.place.revision);
             self.acknowledge_named(clerk, position.place.revision)?;
             self.acknowledge_alerts(clerk, position.alerts)?;
         }
@@ -57,6 +59,7 @@ impl Desk {
         let continuity = clerk.continuity();
         let read = &clerk.note_read(reader, read);
         clerk.books.recall.follows_another |= is_new_owner;
+        clerk.books.recall.reader_follows_on &= !has_missed_some;
         let index = clerk.books.log.present(read, &permit, clerk.io.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         clerk.books.served.is_disowned = is_late;
