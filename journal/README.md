@@ -46,6 +46,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Owning an inbox once](owning-an-inbox-once.md)
 - [The cliffs of a post](cliffs-of-a-post.md)
 - [Backups and retirement](backups-and-retirement.md)
+- [Restoring a post with its bridge](restoring-a-post-with-its-bridge.md)
 - [Clear readings at another post](lulls-at-another-post.md)
 - [Sensors that sleep and still relay](sleep.md)
 - [Putting the machine to sleep](sleeping-machines.md)

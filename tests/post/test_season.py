@@ -8,13 +8,17 @@ import threading
 from pathlib import Path
 from typing import Any
 
+import test_mqtt
 from playwright.sync_api import Page, expect
 from rig import BINARY, Rig, eventually
 from test_console import log_in
 from test_history import MEMBERS, read, remembered
+from test_mqtt import Broker
 from test_sharing import earn_health, start_beside
 
 from embermesh import Node, Outgoing
+
+broker = test_mqtt.broker
 
 
 def offline(rig: Rig, *words: str | Path) -> subprocess.CompletedProcess[str]:
@@ -81,6 +85,37 @@ def test_a_copy_that_lacks_a_segment_is_refused_and_replaces_nothing(rig: Rig) -
     assert "lacks a segment" in offline(rig, "check").stderr
 
 
+def test_a_post_that_is_restored_with_its_bridge_does_not_call_expired_what_a_consumer_had(
+    rig: Rig, broker: Broker
+) -> None:
+    def outcomes(message: str) -> set[str]:
+        return {report.outcome for report in sensor.watch_reports(None).items if report.id == message} - {"overdue"}
+
+    broker.start_post(may_send=False)
+    first = (sensor := rig.start(2)).send(Outgoing(1, "smoke=4", receipt=True))
+    eventually(lambda: outcomes(first))
+    assert offline(rig, "post", "backup", "backup").returncode == 0
+    broker.answers = lambda _: False
+    alert = sensor.send(Outgoing(1, "flames", "alert", receipt=True))
+    eventually(lambda: broker.on("alert/2"))
+    rig.kill(1)
+    for folder in "data", "post":
+        shutil.rmtree(rig.home(1) / folder)
+    sensor.cancel(alert)
+    assert offline(rig, "post", "restore", "backup").returncode == 0
+    rig.restart(1)
+    assert eventually(lambda: outcomes(alert)) == {"in_doubt"}
+
+
+def test_a_folder_that_holds_the_other_is_neither_backed_up_nor_replaced(rig: Rig) -> None:
+    rig.enrol(MEMBERS).start(1, "[post]")
+    assert offline(rig, "post", "backup", "backup").returncode == 0
+    rig.kill(1)
+    (rig.home(1) / "node.toml").write_text("[post]\nfolder = '.'\n")
+    for words in ["backup", "another"], ["restore", "backup", "--replace=post"]:
+        assert "a folder of its own" in offline(rig, "post", *words).stderr
+
+
 def test_retired_nodes_leave_groups_and_orders_and_what_they_sent_still_arrives(rig: Rig) -> None:
     post, ford = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
     ask(rig, "group", "set", "all", "2", "3", "4")
@@ -143,3 +178,18 @@ def test_recv_gets_an_alert_ahead_of_a_backlog_and_everything_once(rig: Rig) -> 
     rig.restart(1)
     rest = rig.run("recv", "--json", "--count=2500", "--wait=2m", "--socket", rig.home(1) / "api.sock").splitlines()
     assert len({json.loads(line)["id"] for line in rest} - {alert}) == 2500
+
+
+def test_the_last_releases_recv_gets_everything_once_with_an_alert_behind_a_backlog(
+    rig: Rig, last_release: str
+) -> None:
+    post, sensor = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
+    command = [last_release, "recv", "--json", "--socket", str(rig.home(1) / "api.sock")]
+    subprocess.run(command, env=rig.environment, check=True)
+    read(sensor, *range(1100))
+    eventually(lambda: post.status()["inbox_unread"] == 1100)
+    alert = sensor.send(Outgoing(1, "flames", "alert"))
+    eventually(lambda: post.status()["inbox_unread"] == 1101)
+    command += ["--count=1101", "--wait=2m"]
+    ids = [json.loads(line)["id"] for line in subprocess.check_output(command, env=rig.environment).splitlines()]
+    assert alert in ids and len(set(ids)) == 1101

@@ -23,7 +23,8 @@ impl Args {
     fn with_folders<T>(&self, work: impl FnOnce(Folders) -> Result<T>) -> Result<T> {
         let AllSettings { settings, post } = AllSettings::read(&self.node.settings)?;
         let post = post.context("this needs a `[post]` table in the node's settings")?;
-        work(Folders { node: &settings, post: &post, credentials: &Credentials::load(&settings.credentials)? })
+        let credentials = &Credentials::load(&settings.credentials)?;
+        work(Folders { node: &settings, post: &post, credentials, settings_file: &self.node.settings })
     }
 }
 

@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::database::Database;
 use crate::clock::rfc3339;
+use crate::picture::{Log, load_bookmarks};
+use crate::shelf::{Shelf, Which};
 use crate::{Settings, archive, mqtt};
 
 const MANIFEST_NAME: &str = "manifest.json";
@@ -47,6 +49,7 @@ pub struct Folders<'a> {
     pub node: &'a NodeSettings,
     pub post: &'a Settings,
     pub credentials: &'a Credentials,
+    pub settings_file: &'a Path,
 }
 
 impl Folders<'_> {
@@ -54,7 +57,25 @@ impl Folders<'_> {
         if half == Half::Data { self.node.data.clone() } else { self.post.folder(self.node) }
     }
 
+    /// A restore replaces all that a folder holds.
+    fn ensure_apart(&self) -> Result<()> {
+        for (half, other) in [(Half::Data, Half::Post), (Half::Post, Half::Data)] {
+            let Ok(folder) = self.of(half).canonicalize() else { continue };
+            for path in [&self.of(other), &self.node.credentials, self.settings_file] {
+                let is_within = path.canonicalize().is_ok_and(|path| path.starts_with(&folder));
+                ensure!(
+                    !is_within,
+                    "{} holds {}; give the store a folder of its own",
+                    folder.display(),
+                    path.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub fn back_up(&self, to: &Path) -> Result<Manifest> {
+        self.ensure_apart()?;
         ensure!(!to.try_exists()?, "{} is there already", to.display());
         let to = std::path::absolute(to)?;
         let parent = to.parent().context("it has no folder")?.canonicalize()?;
@@ -97,6 +118,7 @@ impl Folders<'_> {
 
     /// Fills each folder that holds no store, and each that is `to_replace`. Returns those, and the backup's manifest.
     pub fn restore(&self, from: &Path, to_replace: &[Half]) -> Result<(Vec<Half>, Manifest)> {
+        self.ensure_apart()?;
         let manifest = fs::read(from.join(MANIFEST_NAME)).context("it is no backup, or not a whole one")?;
         let manifest: Manifest = serde_json::from_slice(&manifest).context("its manifest is damaged")?;
         ensure!(manifest.fleet == self.credentials.fleet_name(), "it is a backup from another fleet");
@@ -114,6 +136,9 @@ impl Folders<'_> {
         ensure!(!halves.is_empty(), "both folders hold a store; to go back all the same, give --replace data,post");
         // Nothing is touched until all of it is here and sound.
         halves.iter().try_for_each(|&half| stage(&from.join(half.name()), &self.of(half), half, &manifest))?;
+        if halves.len() == Half::ALL.len() && self.post.mqtt.is_some() {
+            outdate_the_node(&self.of(Half::Post).join(STAGE_NAME))?;
+        }
         halves.iter().try_for_each(|&half| swap(&self.of(half)))?;
         Ok((halves, manifest))
     }
@@ -142,9 +167,25 @@ fn stage(from: &Path, folder: &Path, half: Half, manifest: &Manifest) -> Result<
             }
         }
         found.keys().try_for_each(|stray| fs::remove_file(stage.join(stray)))?;
-        Ok(each_in(&stage, &mut |path| give_away(path, folder).and_then(|()| File::open(path)?.sync_all()))?)
+        Ok(finish(&stage)?)
     };
     copy().inspect_err(|_| _ = fs::remove_dir_all(&stage))
+}
+
+fn finish(stage: &Path) -> io::Result<()> {
+    let folder = stage.parent().unwrap_or(stage);
+    each_in(stage, &mut |path| give_away(path, folder).and_then(|()| File::open(path)?.sync_all()))
+}
+
+/// The bridge's position in a backup fits the node's store there, which would then pass for current and call expired what
+/// consumers have had since. A position that it cannot have given out shows it to be old.
+fn outdate_the_node(stage: &Path) -> Result<()> {
+    let (shelf, saved) = Shelf::open(stage)?;
+    let (mut bookmarks, mut rows) = (load_bookmarks(&saved)?, Vec::new());
+    bookmarks.edit(&Log::Inbox).into_iter().for_each(|position| position.place.revision = u64::MAX);
+    bookmarks.take_rows(Which::Changed, &mut rows);
+    drop(shelf.write(rows)?);
+    Ok(finish(stage)?)
 }
 
 /// A crash in here leaves a folder that `check` refuses or that holds no store, and the restore can be made again.
