@@ -33,3 +33,10 @@ Each bridge still decides for itself what to look for beyond the head, and when.
 The search plays a model of that part, with readings and alerts but no tasks. The gateway still falls back on dates to time its tasks.
 
 The webhook does not read the inbox at all. It takes [alarms](alarms.md) from the picture.
+
+## An export that stayed after its receipt
+
+`gateway-under-faults.py` with copies and a second gateway left readings unsettled under load. The shared steps were suspected, but 0.6.0 failed so too, in two runs of three.
+The readings had all reached the peer. A later spool had read their receipts, and the restored one submitted them again. A node that has not restarted answers such a repeat
+with its outcome and gives no new report, and the gateway ignored that answer. It now takes a final outcome there as it takes a report.
+`old-spool-has-missed-a-receipt.py` plays the case in order.

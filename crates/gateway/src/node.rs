@@ -9,7 +9,7 @@ use std::io::Cursor;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use embermesh_api::{Accepted, Claim, Read, Reader, Submission, TaskResult};
+use embermesh_api::{Accepted, Claim, Outcome, Read, Reader, Report, Submission, TaskResult};
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
@@ -90,16 +90,25 @@ impl Application<'_> {
             None => self.client.submit_batch_before(Some(deadline), batch).await,
         };
         let results = match reply {
-            Ok(results) if results.len() == tickets.len() => {
-                results.into_iter().map(|result| result.map(|accepted| accepted.id)).collect()
-            }
+            Ok(results) if results.len() == tickets.len() => results,
             Err(Error::Refused(refusal)) => vec![Err(refusal); tickets.len()],
             other => {
                 self.gateway.with(|agent| agent.unanswered(tickets));
                 return Err(other.err().unwrap_or(Error::BadReply("it does not answer the batch".into())));
             }
         };
-        self.gateway.with(|agent| agent.submitted(tickets.into_iter().zip(results)));
+        // A spool that is an old copy has missed the reports that a later one read, and the node does not give them again.
+        let ends = results.iter().flatten().filter_map(|Accepted { id, outcome, .. }| {
+            outcome
+                .clone()
+                .filter(|it| matches!(it, Outcome::Delivered | Outcome::Expired))
+                .map(|it| Report::new(*id, it))
+        });
+        let ends: Vec<_> = ends.collect();
+        self.gateway.with(|agent| {
+            agent.submitted(tickets.into_iter().zip(results.into_iter().map(|result| result.map(|it| it.id))));
+            ends.iter().for_each(|report| _ = agent.handle_report(report));
+        });
         Ok(())
     }
 
