@@ -13,9 +13,12 @@ const OTHER_DRONE: u32 = 3;
 const ISLAND: [u32; 4] = [4, 5, 6, 7];
 const LONE: u32 = 8;
 
+pub fn options() -> Options {
+    Options { tuning: Tuning { copying: Copying::Logs, ..Tuning::default() }, ..Options::default() }
+}
+
 fn with_logs(workload: Workload) -> Harness {
-    let tuning = Tuning { copying: Copying::Logs, ..Tuning::default() };
-    Harness::packing(workload, Options { tuning, counts_kinds: true, ..Options::default() })
+    Harness::packing(workload, Options { counts_kinds: true, ..options() })
 }
 
 fn ground_on_modems() -> Harness {

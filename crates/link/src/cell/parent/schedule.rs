@@ -335,6 +335,16 @@ mod tests {
         assert_eq!((&turns[..3], &turns[20..]), (&[240, 240, 0][..], &[60, 100][..]));
     }
 
+    /// A levelled turn has no byte in the call for its size, so one of another size would take a full call past the MTU.
+    #[test]
+    fn data_lengthens_no_levelled_turn() {
+        let mut claims = [Claim { data_bytes: 30, ..claim(Rank::Normal, 1, KNOCK_BYTES) }; 4];
+        let level = super::super::thrift::level_turns(&mut claims, Duration::ZERO, ROOM.guard, &LORA);
+        let room = Room { acknowledging_turn: level.max(ACKNOWLEDGING_TURN), ..ROOM };
+        let grants = schedule(&claims, room, &LORA).into_iter().flatten();
+        assert_eq!(Vec::from_iter(grants.map(|it| (it.data_bytes, it.turn.map(Size::bytes)))), [(30, Some(level)); 4]);
+    }
+
     #[test]
     fn the_readings_of_those_for_whom_an_order_waits_do_not_hold_it_up() {
         let task = Claim { rank: Rank::Urgent, data_bytes: 180, is_awaited: true, ..claim(Rank::OnlyCopy, 1, 56) };
