@@ -880,3 +880,21 @@ demands are the same. No second reader has checked this yet.
 | `rounds::pairs` demands more of a parent's backlog. | Stricter. |
 | The lab's tests of sleep gained rounds as a third radio. | As strict for the first two radios. Three tests leave rounds out, and rounds are known to miss one of them, which is not played as an expected failure. |
 | With `copying = "logs"`, `sim` does not check the bound of 32 copies of a control message. | As strict by default. **Looser** with logs. The limit of 512 flows takes its place only on sensors, so nothing but room bounds the copies on hubs. The manual now says that the bound is gone. It needs a successor before logs become the default. |
+
+which is the moment that they had before. Their waits and demands are the same. No second reader has checked this yet.
+
+## Rounds on stand-ins were told a jitter that the stand-ins lack
+
+`test_a_radio_from_the_box_is_set_up_and_is_so_again_after_a_reset` once passed no message in 120 s, on two SX1262s with rounds at a load of 200.
+The nodes took their jitter to be a real chip's 5 ms. But each of the 25 or so calls that turn a stand-in round goes through Python, so both were deaf when the other's turn came.
+Delaying each call at random showed the same. These are the seconds until the first message, from one run each:
+
+| mean delay of a call | 5 ms of jitter | 100 ms | 400 ms |
+| --- | --- | --- | --- |
+| 1 ms | 2.5 | | |
+| 3 ms | 14 | 4.7 | 5.3 |
+| 8 ms | over 40 | 24 | 9.1 |
+| 15 ms | | | 16 |
+
+The manual says that `jitter_ms` must be no lower than the truth, so the pairs with rounds now set 400. Their waits and demands are the same.
+It is **looser** in that no test on real processes now plays rounds with a driver's own jitter. No second reader has checked this yet.

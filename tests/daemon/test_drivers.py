@@ -38,7 +38,9 @@ def start(rig, node, station, preset=PRESET, engine="contention", more=""):
 def pair(rig, ether, kinds, preset=PRESET, engine="contention"):
     stations = [plug_in(kind, ether, rig.folder) for kind in kinds]
     rig.enrol()
-    return [start(rig, node, station, preset, engine) for node, station in enumerate(stations, 1)]
+    # Turns must allow for the true jitter. A stand-in's is that of this machine, which may be busy.
+    more = "jitter_ms = 400" if engine == "rounds" else ""
+    return [start(rig, node, station, preset, engine, more) for node, station in enumerate(stations, 1)]
 
 
 def passes(sensor, post, body):
