@@ -37,6 +37,13 @@ impl Desk {
                     items.push((Entry::Message(alert), Position { alerts, ..clerk.books.log.position(head) }));
                 }
                 EntryState::Passed => {}
+                // The mark of what may have been served must not pass it, or it would end in doubt and not expired.
+                EntryState::Stale if !clerk.books.served.has(index, id.class) => {
+                    if items.is_empty() && self.withdraw_stale(clerk, id) {
+                        return None;
+                    }
+                    break;
+                }
                 _ if items.is_empty() => {}
                 _ => break,
             }
