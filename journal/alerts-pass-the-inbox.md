@@ -45,4 +45,7 @@ It costs two more commits for each page that has alerts ahead of their turn, and
 
 `restores::alerts::posts` searches further, with two posts, small stores, lost replies and an owner that refuses a class and acknowledges by id.
 
+The fault search then found two alerts that were never served, and ended `in_doubt` and not `expired`. The mark passed over one that was too old to serve, so that kind is now withdrawn first.
+The other ended during the commit of its own mark. So the node now keeps apart how far it may serve and how far it has, as it does for other entries.
+
 **Tests.** `restores::alerts`, which includes a seeded search over partial pages, cancellations, power cuts and restores, with and without a record.

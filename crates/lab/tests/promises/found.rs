@@ -42,6 +42,7 @@ cases! {
     sleepers_stay_awake_while_a_groups_file_is_cast: [10_031_000_055],
     a_group_with_a_post_in_it_is_accepted_once_a_devices_key_has_come: [7_000_000_195],
     an_alert_that_a_later_one_passes_unserved_is_reported_expired: [11_000_702_073],
+    so_is_one_that_ends_while_it_is_marked_to_pass_the_backlog: [8_000_702_073],
     a_relay_that_is_receiving_tasks_is_found_by_a_source_that_needs_a_mirror: [5_000_001_186],
     calls_to_a_lossy_post_do_not_keep_readings_from_a_second_disk: [5_000_020_230],
     a_lossy_peer_does_not_hold_up_a_modems_other_peers: [1172],

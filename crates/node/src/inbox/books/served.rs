@@ -55,6 +55,8 @@ pub struct Served {
     slot: NoteSlot,
     /// The mark for alerts. It is never lowered, and goes once the owner's position has passed it.
     alerts: (u64, NoteSlot),
+    /// How far alerts have been served ahead of their turn. The mark runs ahead of this, and after a start it is all that tells.
+    alerts_end: u64,
     /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
     pub is_disowned: bool,
     pub prelude: Prelude,
@@ -72,6 +74,7 @@ impl Served {
 
     pub fn recover_alerts(&mut self, end: u64, slot: NoteSlot, vault: &mut Vault) {
         let end = end.max(self.alerts.0);
+        self.alerts_end = end;
         vault.erase(std::mem::replace(&mut self.alerts, (end, slot)).1);
     }
 
@@ -81,19 +84,28 @@ impl Served {
         vault.rewrite_note(permit, &mut self.alerts.1, &AlertsServedNote(end));
     }
 
-    pub fn alerts_end(&self) -> u64 {
+    pub fn alerts_allowed(&self) -> u64 {
         self.alerts.0
+    }
+
+    pub fn alerts_end(&self) -> u64 {
+        self.alerts_end
+    }
+
+    pub fn handle_alerts_ahead(&mut self, end: u64) {
+        self.alerts_end = self.alerts_end.max(end);
     }
 
     pub fn handle_acknowledged(&mut self, end: u64, vault: &mut Vault) {
         if self.alerts.1.is_written() && end >= self.alerts.0 {
             vault.erase(std::mem::take(&mut self.alerts).1);
+            self.alerts_end = 0;
         }
     }
 
     /// Whether the entry at `index`, which is of this class, may have been served.
     pub fn has(&self, index: u64, class: Class) -> bool {
-        index < self.end || (class == Class::Alert && index < self.alerts.0)
+        index < self.end || (class == Class::Alert && index < self.alerts_end)
     }
 
     /// Release 0.2.0 kept no mark, and may have served any entry of a log that `was_read`.

@@ -23,7 +23,7 @@ impl Desk {
         {
             return Some(Vec::new());
         }
-        let allowed = clerk.books.served.alerts_end();
+        let allowed = clerk.books.served.alerts_allowed();
         let (mut items, mut alerts, mut bytes) = (Vec::new(), Stretch::default(), 0);
         for (index, id, pieces) in clerk.books.waiting_alerts(head..end).collect::<Vec<_>>() {
             // Each newcomer would otherwise put off the page by another prelude.

@@ -217,6 +217,7 @@ impl Desk {
         let page = clerk.books.log.page(items, clerk.io.now())?;
         self.shown_end = self.shown_end.max(page_end);
         self.alerts_shown_end = self.alerts_shown_end.max(ahead.end);
+        clerk.books.served.handle_alerts_ahead(ahead.end);
         clerk.hand_over(page, served_end)
     }
 
