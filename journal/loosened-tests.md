@@ -881,8 +881,6 @@ demands are the same. No second reader has checked this yet.
 | The lab's tests of sleep gained rounds as a third radio. | As strict for the first two radios. Three tests leave rounds out, and rounds are known to miss one of them, which is not played as an expected failure. |
 | With `copying = "logs"`, `sim` does not check the bound of 32 copies of a control message. | As strict by default. **Looser** with logs. The limit of 512 flows takes its place only on sensors, so nothing but room bounds the copies on hubs. The manual now says that the bound is gone. It needs a successor before logs become the default. |
 
-which is the moment that they had before. Their waits and demands are the same. No second reader has checked this yet.
-
 ## Rounds on stand-ins were told a jitter that the stand-ins lack
 
 `test_a_radio_from_the_box_is_set_up_and_is_so_again_after_a_reset` once passed no message in 120 s, on two SX1262s with rounds at a load of 200.
