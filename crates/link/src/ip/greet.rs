@@ -100,7 +100,12 @@ impl IpLink {
         match proven {
             Some((meeting, Intent::Open)) => self.handle_open(id, route, call.incarnation, meeting),
             Some((meeting, intent)) => self.handle_close(id, route, call.incarnation, meeting, intent),
-            None if !is_beacon && !restarted && self.is_unconfirmed(id) => {
+            // A slow crowd recovers later if it spends its air on handshakes any sooner.
+            None if !is_beacon
+                && !restarted
+                && self.is_unconfirmed(id)
+                && !self.radios[route.radio].channel.is_slow() =>
+            {
                 // The peer dropped its answer before a frame reached it, so it can read no probe.
                 self.end_meeting(id);
                 self.handle_hello(id, route, call.incarnation)
