@@ -11,7 +11,7 @@ import struct
 import pytest
 from rig import eventually, free_port
 
-from embermesh import Message, Outgoing
+from embermesh import Message, Outgoing, Refused
 
 POST, TRUCK, SENSOR, NEWCOMER = 1, 2, 3, 4
 SECRET = b"north ridge"
@@ -93,7 +93,11 @@ class Line:
     def quarantined(self):
         found = {}
         for one in self.clients[POST].quarantine():
-            self.clients[POST].download(one, saved := io.BytesIO())
+            try:
+                self.clients[POST].download(one, saved := io.BytesIO())
+            except Refused:
+                # A file's version gets a new name as more of its pieces come.
+                return None
             found[one.id] = saved.getvalue()
         return found
 
