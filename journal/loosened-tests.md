@@ -869,7 +869,7 @@ A second reader found both as strict. In 0.6.0 only the alert's own publication 
 
 `test_console_reading.py` rested 1.1 s by the test's clock, in which the page must look twice, 0.7 s apart. On a loaded machine the page missed a look, rightly held the words
 unread, and ignored the one press. Stalls of up to 0.9 s that were put into the page made it fail so. The same 1.1 s now pass among the page's own timers. The presses and
-demands are the same. No second reader has checked this yet.
+demands are the same.
 
 ## Rounds and logs, read a second time
 
@@ -904,3 +904,7 @@ It is **looser** in that no test on real processes now plays rounds with a drive
 | `relieved-sensor-never-fetches-a-group-file.py` has the post meet the truck before the sensor, and gives no verdict if the truck still gets the stubs. | The post's two neighbours tie as mirrors, and the one that it met last wins. In 21 of 72 runs with a stalling wire that was the truck. The truck then had the stubs and the whole file, as promised, but the script never lets it meet a member. Its waits and its demand are the same. |
 | `test_the_quarantine_keeps_them_through_a_restart` looks again if a listed version has gone before it is downloaded. | A file's version gets a new name as more of its pieces come. The quarantine must still come to hold exactly what was sent. |
 | `a_grid_of_sixty_recovers_from_its_cold_start` is now expected to fail, and a grid of 50 has the same demands. | **Looser.** It passed when it was written, and failed once an only copy beaconed (51894409). At five timings, one left readings undelivered before that commit and one after, so it had passed by chance. The beacon mends a late second copy, and stays. Beaconing only when no neighbour is heard delivered everything, but with a median of 35 s against the limit of 30, and was not kept. |
+
+A second reader, who ran nothing, found the script as strict, and the quarantine's test as strict once it passed over only `unknown_message`. The grid is looser: the one of
+60 now accepts any number of undelivered readings, and nobody has seen the one of 50 fail without the fix for islands. The same reader found the console's pause
+[above](#a-readers-pause-on-a-page-that-stalls) slightly looser, since it excuses a page that stalls itself, and agreed that the drivers' `jitter_ms = 400` is looser.

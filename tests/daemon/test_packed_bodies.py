@@ -95,8 +95,9 @@ class Line:
         for one in self.clients[POST].quarantine():
             try:
                 self.clients[POST].download(one, saved := io.BytesIO())
-            except Refused:
+            except Refused as refusal:
                 # A file's version gets a new name as more of its pieces come.
+                assert refusal.cause == "unknown_message"
                 return None
             found[one.id] = saved.getvalue()
         return found

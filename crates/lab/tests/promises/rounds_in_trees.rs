@@ -72,7 +72,6 @@ fn assert_grid_recovers_from_its_cold_start(sensors: usize) {
     assert!(usual_s < 30.0, "readings still take {usual_s:.1} s");
 }
 
-/// Its outer ring must form no island while the inner one joins, since the island's copies would drown the post's calls.
 #[test]
 fn a_grid_of_fifty_recovers_from_its_cold_start() {
     assert_grid_recovers_from_its_cold_start(50);
