@@ -11,6 +11,7 @@
 //! | `meeting`, `ditto` | either end of a meeting: its lanes, what is in flight, and the record that need not be spelled out |
 //! | `vigil` | when silence calls for a probe, and when it ends a meeting |
 //! | `timing`, `floor`, `station` | a modem's times, when its channel is open, and all that its parent and children share |
+//! | `duty` | the airtime that a duty cycle leaves |
 //! | `child` | the child's side of rounds |
 
 #![no_std]
@@ -22,6 +23,7 @@ extern crate std;
 pub mod child;
 pub mod cipher;
 pub mod ditto;
+pub mod duty;
 pub mod floor;
 pub mod handshake;
 pub mod lane;

@@ -2,10 +2,11 @@
 //!
 //! It leaves out the destination and the number, so an alert for all posts has one signature, which crosses each link once.
 
-use std::time::Duration;
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::time::Duration;
 
-use embermesh_api::Location;
-use embermesh_bundle::{FlowId, Malformed, Reader, Wire, wire_struct};
+use embermesh_bundle::{FlowId, Location, Malformed, Reader, Wire, wire_struct};
 use embermesh_trust::{Certificate, Signature};
 use embermesh_wire::control::Trailing;
 use embermesh_wire::piece::{Extension, Head, Piece, SealKind};

@@ -1,7 +1,7 @@
 //! The certificates that decrees have announced. Each stays inside its decree, which the node keeps anyway to pass it on.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::sync::Arc;
 
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Certificate, Decree, Ruling};

@@ -4,10 +4,13 @@
 //! carries it once. Each piece has that key, masked by its flow's, in place of the cipher's tag. Its signature keeps one member
 //! from changing what another gets.
 
-use std::borrow::Cow;
+use alloc::borrow::Cow;
+use alloc::vec;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{Class, FlowId, Seq, Wire};
-use embermesh_pack::Packed;
+#[cfg(feature = "std")]
+use embermesh_pack::{Packed, unpack};
 use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey, Signature};
 use embermesh_wire::Coding;
 use embermesh_wire::piece::{Head, Piece, SealKind};
@@ -27,6 +30,7 @@ pub enum Body<'a> {
     },
 }
 
+#[cfg(feature = "std")]
 impl<'a> Body<'a> {
     pub fn of(plain: &'a [u8], packed: Option<&'a Packed>) -> Self {
         packed.map_or(Self::Plain(plain), |one| Self::Packed { pattern: one.pattern.as_deref(), bytes: &one.bytes })
@@ -194,9 +198,15 @@ pub fn plain_body<'a>(piece: &'a Piece) -> Option<Cow<'a, [u8]>> {
     if !piece.coding.is_packed {
         return Some(bytes);
     }
-    let plain = embermesh_pack::unpack(pattern.as_deref(), &bytes, piece.seq).ok()?;
+    let plain = unpack(pattern.as_deref(), &bytes, piece.seq).ok()?;
     let fills_its_place = plain.len() == bytes.len() + usize::from(piece.coding.saved_bytes);
     (piece.head.first.is_none() || fills_its_place).then_some(plain.into())
+}
+
+/// Zstandard is C, and nobody packs for a leaf.
+#[cfg(not(feature = "std"))]
+fn unpack(_: Option<&[u8]>, _: &[u8], _: Seq) -> Result<Vec<u8>, ()> {
+    Err(())
 }
 
 fn decrypted<'a>(piece: &'a Piece) -> Option<Decrypted<'a>> {

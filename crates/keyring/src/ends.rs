@@ -1,5 +1,9 @@
 //! Which nodes are the ends of a flow, and under which keys. Every post is the destination of a flow for any post.
 
+use alloc::boxed::Box;
+use alloc::vec;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, FlowId, NodeId};
 use embermesh_trust::{Certificate, Credentials};
 use embermesh_wire::piece::Head;

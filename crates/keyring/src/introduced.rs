@@ -1,6 +1,8 @@
 //! Certificates that other nodes have shown this one. The authority has signed them, so they serve here as an announcement
 //! does, though they are passed on only to a node that asks.
 
+use alloc::boxed::Box;
+
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::Certificate;
 

@@ -1,5 +1,9 @@
 //! End-to-end encryption and authentication of pieces and notices, and the decrees that change whom to trust.
 
+#![cfg_attr(not(feature = "std"), no_std)]
+
+extern crate alloc;
+
 mod alerts;
 mod announced;
 mod bodies;
@@ -8,13 +12,18 @@ mod identities;
 mod introduced;
 mod missing;
 mod objects;
+#[cfg(feature = "std")]
 mod own_texts;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use alloc::boxed::Box;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::string::String;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
 
-use embermesh_api::{Location, Refusal, Revocation};
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
+#[cfg(feature = "std")]
+use embermesh_api::{Refusal, Revocation};
+use embermesh_bundle::{Class, FlowId, Location, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{
     Certificate, Credentials, Decree, FlowKey, Generations, Identity, PairKey, RevocationPage, Signature, Tag,
 };
@@ -131,6 +140,11 @@ impl Keyring {
         }
     }
 
+    /// Only a node with the roster, or one that has met it, can tell.
+    pub fn is_leaf(&self, node: NodeId) -> bool {
+        self.certificates(node).max_by_key(|one| one.generation).is_some_and(|one| one.is_leaf)
+    }
+
     /// Whether it has a certificate of `node`, from enrolment or from an announcement.
     pub fn knows(&self, node: NodeId) -> bool {
         self.certificates(node).next().is_some()
@@ -157,6 +171,7 @@ impl Keyring {
     }
 
     /// Whether a task for `node` could ever be answered, as far as this node can tell. Only a post has the whole roster.
+    #[cfg(feature = "std")]
     pub fn check_device(&self, node: NodeId) -> Result<(), Refusal> {
         match self.certificates(node).map(|one| one.generation).max() {
             _ if self.me().role != Role::Post => Ok(()),
@@ -382,6 +397,7 @@ impl Keyring {
         self.revoked.get(&node).copied()
     }
 
+    #[cfg(feature = "std")]
     pub fn revocations(&self) -> Vec<Revocation> {
         let of = |(&node, &up_to_generation)| Revocation {
             node,

@@ -1,5 +1,7 @@
 //! The keys of objects, and the signatures on their charters.
 
+use alloc::boxed::Box;
+
 use embermesh_bundle::{Role, Wire};
 use embermesh_trust::{Certificate, FlowKey};
 use embermesh_wire::object::{Charter, SignedCharter};
@@ -29,7 +31,7 @@ impl Keyring {
     pub fn object_secret(&self, subject: &[u8]) -> [u8; 16] {
         let signature = self.credentials.sign(&digest(OBJECT_SECRET_DOMAIN, subject));
         let secret = blake3::derive_key("embermesh object secret", &signature.to_bytes());
-        std::array::from_fn(|index| secret[index])
+        core::array::from_fn(|index| secret[index])
     }
 
     /// It always has the certificate, since it is offered once in a meeting and can overtake a new post's announcement.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::duty::sustained_share;
+use embermesh_bundle::Instant;
+
+use crate::duty::{Duty, can_save, sustained_share};
 use crate::wire::FRAME_OVERHEAD;
 use crate::{MIN_MTU, RadioKind, RadioSpec};
 
@@ -17,6 +19,7 @@ const LARGEST_FRAME_BYTES: u64 = 8192;
 const SHORTEST_FRAME: Nanos = 10_000;
 /// Keeps the frames in flight well within what 21 bits can number.
 const LONGEST_LEAD: u64 = 1 << 18;
+const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Channel {
@@ -146,4 +149,27 @@ impl Channel {
         let frames = 1000.0 / (self.frame_bytes - FRAME_OVERHEAD) as f32 / (1.0 - loss.min(0.9));
         ((frames * self.frame as f32 / 1000.0) as u32).max(1)
     }
+}
+
+impl RadioSpec {
+    /// Whether its longest burst fits in the usual savings of its duty cycle. If not, it could hardly ever send.
+    pub fn can_send(&self) -> bool {
+        let channel = Channel::new(*self);
+        let burst = if self.is_modem() { Duration::from_nanos(channel.frame) } else { ip_burst(&channel, false) };
+        can_save(self.duty_cycle, burst)
+    }
+
+    pub(crate) fn duty(self, now: Instant) -> Duty {
+        Duty::new(self.duty_cycle, self.is_modem().then(|| Duration::from_nanos(Channel::new(self).frame)), now)
+    }
+}
+
+/// The most that a datagram is likely to take on an IP radio, whose overhead a node can only measure.
+pub fn ip_airtime(channel: &Channel, is_measured: bool, bytes: usize) -> Duration {
+    Duration::from_nanos(channel.airtime(bytes) * 17 / 16) + if is_measured { Duration::ZERO } else { FEARED_OVERHEAD }
+}
+
+/// An IP radio is timed with two frames that go together, behind a mark.
+pub fn ip_burst(channel: &Channel, is_measured: bool) -> Duration {
+    3 * ip_airtime(channel, is_measured, channel.frame_bytes)
 }

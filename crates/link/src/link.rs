@@ -12,7 +12,8 @@ use embermesh_trust::Credentials;
 
 use crate::cast::Casts;
 use crate::cell::Cell;
-use crate::duty::{Duty, Ration, Savings, ip_airtime, ip_burst, sustained_share};
+use crate::channel::{ip_airtime, ip_burst};
+use crate::duty::{Duty, Ration, Savings, sustained_share};
 use crate::engine::ModemEngine;
 use crate::handshake::Identity;
 use crate::ip::IpLink;
@@ -74,7 +75,7 @@ impl Link {
             places,
             specs: radios.to_vec(),
             casts,
-            duties: radios.iter().map(|spec| Duty::new(*spec, now)).collect(),
+            duties: radios.iter().map(|spec| spec.duty(now)).collect(),
             events: VecDeque::new(),
         };
         (0..radios.len()).for_each(|radio| link.ration(radio));

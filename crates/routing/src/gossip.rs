@@ -1,5 +1,7 @@
 //! What routers tell their neighbours.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_enum, wire_struct};
 
 use crate::cost::mark_by_price;
@@ -117,7 +119,7 @@ pub struct Nodes(pub Vec<NodeId>);
 
 impl Wire for Nodes {
     fn encode(&self, out: &mut Vec<u8>) {
-        let steps = self.0.iter().scan(0, |last, node| Some(node.0.wrapping_sub(std::mem::replace(last, node.0))));
+        let steps = self.0.iter().scan(0, |last, node| Some(node.0.wrapping_sub(core::mem::replace(last, node.0))));
         steps.collect::<Vec<u32>>().encode(out);
     }
 

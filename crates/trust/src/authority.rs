@@ -51,8 +51,23 @@ impl Authority {
     }
 
     pub fn certify(&self, node: NodeId, role: Role, issuer: bool, generation: u16) -> Certificate {
+        self.sign_certificate(node, role, (issuer, false), generation)
+    }
+
+    /// [`Self::enrol`] makes a leaf's credentials from a roster that has this.
+    pub fn certify_leaf(&self, node: NodeId, generation: u16) -> Certificate {
+        self.sign_certificate(node, Role::Sensor, (false, true), generation)
+    }
+
+    fn sign_certificate(
+        &self,
+        node: NodeId,
+        role: Role,
+        (issuer, is_leaf): (bool, bool),
+        generation: u16,
+    ) -> Certificate {
         let key = KeyPair::new(&self.node_secret(node, generation)).public();
-        let unsigned = Certificate { node, role, issuer, generation, key, signature: Signature([0; 64]) };
+        let unsigned = Certificate { node, role, issuer, is_leaf, generation, key, signature: Signature::NONE };
         Certificate { signature: self.keys.sign(&unsigned.digest()), ..unsigned }
     }
 

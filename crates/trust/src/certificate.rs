@@ -1,8 +1,21 @@
 //! The authority's word on what a node is and which key it holds.
 
-use embermesh_bundle::{NodeId, Role, Wire, wire_struct};
+use alloc::vec::Vec;
+
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
 use crate::keys::{PublicKey, Signature, derive};
+
+/// In place of the byte that says whether the node is an issuer. Releases before 0.7.0 cannot read it.
+const LEAF: u8 = 2;
+
+/// A node under one generation of its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Identity {
+    pub node: NodeId,
+    pub generation: u16,
+}
+wire_struct!(Identity { node, generation });
 
 /// Anyone can decode one from any bytes; it counts only once [`crate::Credentials::vouches_for`] it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,12 +24,30 @@ pub struct Certificate {
     pub role: Role,
     /// Whether the node may issue tasks.
     pub issuer: bool,
+    /// A sensor on a microcontroller. It holds nothing for others, and takes only small tasks from posts.
+    pub is_leaf: bool,
     /// Goes up each time the node's key is replaced.
     pub generation: u16,
     pub(crate) key: PublicKey,
     pub(crate) signature: Signature,
 }
-wire_struct!(Certificate { node, role, issuer, generation, key, signature });
+
+impl Wire for Certificate {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.claims(), self.signature).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((((node, role), (rights, generation)), key), signature): (Claims, _) = input.get()?;
+        if rights > if role == Role::Sensor { LEAF } else { 1 } {
+            return Err(Malformed("a certificate gives unknown rights"));
+        }
+        Ok(Self { node, role, issuer: rights == 1, is_leaf: rights == LEAF, generation, key, signature })
+    }
+}
+
+/// All that the authority signs.
+type Claims = (((NodeId, Role), (u8, u16)), PublicKey);
 
 impl Certificate {
     /// Whether this node signed `digest`. Good signatures are remembered, so asking again is cheap.
@@ -34,7 +65,11 @@ impl Certificate {
     }
 
     pub(crate) fn digest(&self) -> [u8; 32] {
-        let Self { node, role, issuer, generation, key, signature: _ } = *self;
-        derive("embermesh 1 certificate", &(((node, role), (issuer, generation)), key).to_bytes())
+        derive("embermesh 1 certificate", &self.claims().to_bytes())
+    }
+
+    fn claims(&self) -> Claims {
+        let rights = if self.is_leaf { LEAF } else { self.issuer.into() };
+        (((self.node, self.role), (rights, self.generation)), self.key)
     }
 }

@@ -62,7 +62,6 @@ impl Wire for FiledWithJoint {
 #[derive(Clone)]
 pub struct Credentials {
     shared: Arc<Shared>,
-    #[cfg(feature = "std")]
     pub(crate) identity_keys: Option<crate::IdentityKeys>,
 }
 
@@ -86,7 +85,6 @@ impl Credentials {
         });
         Self {
             shared: Arc::new(Shared { issued, joint, as_any_post, decrees, admit_old_releases, keys: OnceBox::new() }),
-            #[cfg(feature = "std")]
             identity_keys: None,
         }
     }
@@ -104,7 +102,6 @@ impl Credentials {
     }
 
     /// Every node has them in a fleet that 0.7.0 or a later release founded, and none in any other.
-    #[cfg(feature = "std")]
     pub fn identity_keys(&self) -> Option<&crate::IdentityKeys> {
         self.identity_keys.as_ref()
     }

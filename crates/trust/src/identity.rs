@@ -7,8 +7,9 @@
 use std::sync::{Arc, LazyLock};
 
 use blst::{blst_fp12, min_pk, min_sig};
-use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_struct};
+use embermesh_bundle::{Malformed, Reader, Wire};
 
+use crate::Identity;
 use crate::keys::{PairKey, Secret, derive};
 
 /// The two hashes are those of RFC 9380, and these tags keep them apart from any other use.
@@ -20,14 +21,6 @@ const ONE: [u8; 32] = {
     big_endian[31] = 1;
     big_endian
 };
-
-/// A node under one generation of its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Identity {
-    pub node: NodeId,
-    pub generation: u16,
-}
-wire_struct!(Identity { node, generation });
 
 impl Identity {
     fn as_source(self, scalar: &[u8; 32]) -> min_sig::Signature {
@@ -111,6 +104,8 @@ impl Wire for FiledIdentityKeys {
 
 #[cfg(test)]
 mod tests {
+    use embermesh_bundle::NodeId;
+
     use super::*;
 
     fn identity(node: u32, generation: u16) -> Identity {

@@ -19,8 +19,9 @@ mod decree;
 mod draft;
 #[cfg(feature = "std")]
 mod file;
-#[cfg(feature = "std")]
+#[cfg_attr(not(feature = "std"), path = "no_identity.rs")]
 mod identity;
+mod image;
 mod joint;
 mod keys;
 mod revocations;
@@ -30,7 +31,7 @@ mod verified;
 
 #[cfg(feature = "std")]
 pub use authority::Authority;
-pub use certificate::Certificate;
+pub use certificate::{Certificate, Identity};
 pub use cipher::{CIPHER_TAG_BYTES, FlowKey};
 pub use credentials::Credentials;
 pub use decree::{Decree, DecreeFile, Ruling};
@@ -38,8 +39,8 @@ pub use decree::{Decree, DecreeFile, Ruling};
 pub use draft::Draft;
 #[cfg(feature = "std")]
 pub use file::{FileError, FileProblem, ensure_private, read_secret};
-#[cfg(feature = "std")]
-pub use identity::{Identity, IdentityKeys};
+pub use identity::IdentityKeys;
+pub use image::Image;
 pub use keys::{PairKey, Signature, Tag};
 pub use revocations::{Generations, RevocationPage, Revocations};
 pub use roster::Roster;

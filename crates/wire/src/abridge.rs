@@ -3,8 +3,11 @@
 //! Its messages differ only in their destination and seal. So a record with one of them is written as its difference from
 //! those before it in the meeting, which both ends remember because a lane delivers in order.
 
+use alloc::vec;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, Malformed, Reader, Wire};
-use embermesh_link::MAX_RECORD_BYTES;
+use embermesh_hop::lane::MAX_RECORD_BYTES;
 use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
 
 use crate::Record;

@@ -1,5 +1,7 @@
 //! The mark on a task that its issuer held until the device had a file.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire, wire_struct};
 
 use crate::piece::{Extension, Head};

@@ -3,7 +3,9 @@
 //! Seals are made over a piece's *long form*, in which the coding is an odd extension and the pattern is part of the body.
 //! Relays of 0.4.0 and earlier stored pieces in that form, so it is still read.
 
-use std::sync::Arc;
+use alloc::sync::Arc;
+use alloc::vec;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{MAX_SEQ, Malformed, Reader, Seq, Wire};
 use embermesh_trust::{CIPHER_TAG_BYTES, FlowKey};

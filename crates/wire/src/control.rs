@@ -3,13 +3,15 @@
 mod lodged;
 mod vouching;
 
-use std::time::Duration;
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::time::Duration;
 
-use embermesh_api::{TaskResult, Visit};
 use embermesh_bundle::{
-    Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct,
+    Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Seq, TaskResult, Variant, Wire, wire_enum, wire_struct,
 };
 use embermesh_clock::RunName;
+use embermesh_routing::Visit;
 use embermesh_trust::Certificate;
 
 use crate::piece::{Marked, Span};

@@ -1,6 +1,9 @@
 //! How neighbours offer, take and ask after pieces.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};
+#[cfg(feature = "std")]
 use embermesh_store::Full;
 
 use crate::Patience;
@@ -119,6 +122,7 @@ impl Reason {
     }
 }
 
+#[cfg(feature = "std")]
 impl From<Full> for Reason {
     fn from(full: Full) -> Self {
         match full {

@@ -1,5 +1,7 @@
 //! How neighbours find which decrees, and which pages of the list of revoked keys, one of them lacks.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::wire_struct;
 
 /// What the sender has of the decrees whose keys begin with the `depth` hexadecimal digits of `prefix`.

@@ -1,5 +1,7 @@
 //! The *errand* that a task names. A device runs only one of the tasks that an issuer sends on one errand.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Epoch, FlowId, MAX_SEQ, MessageId, Seq, Wire, wire_enum};
 
 use crate::AfterFile;

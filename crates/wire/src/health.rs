@@ -1,17 +1,21 @@
 //! How a node's health travels: in the head of a reading, or else in a checkup.
 
-use std::time::Duration;
+use alloc::vec::Vec;
+use core::time::Duration;
 
+#[cfg(feature = "std")]
 use embermesh_api::Health;
 use embermesh_bundle::{Epoch, NodeId, wire_struct};
 use embermesh_trust::Signature;
 
+#[cfg(feature = "std")]
 use crate::piece::Head;
 
 /// The extension in which a reading carries health. It is even, so a destination that does not know it takes the reading all the same.
 pub const HEALTH_KIND: u16 = 4;
 
 /// The health that a reading carries, if any.
+#[cfg(feature = "std")]
 pub fn health_in(head: &Head) -> Option<Box<Health>> {
     Health::read(&head.extensions.iter().find(|one| one.kind == HEALTH_KIND)?.value).map(Box::new)
 }

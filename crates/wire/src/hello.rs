@@ -1,5 +1,7 @@
 //! What a node says of itself when it meets another.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Bar, NodeId, wire_struct};
 use embermesh_clock::{RunName, TimeReport, Timekeeping};
 use embermesh_routing::Profile;

@@ -2,6 +2,11 @@
 //!
 //! Neighbours exchange [`Record`]s. Messages travel in them as [pieces](piece), and copies in [parcels](parcel).
 
+#![cfg_attr(not(feature = "std"), no_std)]
+
+extern crate alloc;
+
+#[cfg(feature = "std")]
 mod abridge;
 mod after_file;
 mod coding;
@@ -13,6 +18,7 @@ mod health;
 mod hello;
 mod kind;
 pub mod logs;
+#[cfg(feature = "std")]
 mod name;
 mod notice;
 pub mod object;
@@ -28,15 +34,19 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
+#[cfg(feature = "std")]
 pub use abridge::RecentRecords;
 pub use after_file::AfterFile;
 pub use coding::{Coding, Pattern};
 pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};
 pub use errand::Errand;
-pub use health::{Checkup, Figures, HEALTH_KIND, health_in};
+#[cfg(feature = "std")]
+pub use health::health_in;
+pub use health::{Checkup, Figures, HEALTH_KIND};
 pub use hello::{Card, Hello, Traits};
 pub use kind::RecordKind;
+#[cfg(feature = "std")]
 pub use name::{name_extension, name_in};
 pub use notice::{Notice, Pending, SharedNotice};
 pub use patience::Patience;

@@ -1,5 +1,8 @@
 //! How neighbours trade copies as *logs*: a holder says its marks, and a taker requests what it lacks.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
 
 use crate::parcel::Bulletin;

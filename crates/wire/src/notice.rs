@@ -1,6 +1,8 @@
 //! What a destination signs about a flow.
 
-use std::sync::Arc;
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use embermesh_bundle::{Class, FlowId, Malformed, Ranges, Reader, Role, Seq, Wire, wire_struct};
 use embermesh_trust::{Certificate, Signature};

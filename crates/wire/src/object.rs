@@ -1,5 +1,8 @@
 //! What nodes say about *objects*. An object is the body of a group's file, which travels once for all the members.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
 use embermesh_trust::{Certificate, Signature};
 
@@ -26,7 +29,7 @@ wire_struct!(Content { root, len });
 
 impl Content {
     pub fn short_name(&self) -> ShortName {
-        std::array::from_fn(|index| self.root[index])
+        core::array::from_fn(|index| self.root[index])
     }
 }
 
@@ -46,12 +49,12 @@ wire_struct!(Charter { issuer, content, members, lifetime_ms, lock });
 impl Charter {
     pub fn name(&self) -> CharterName {
         let hash = blake3::derive_key("embermesh charter name", &self.to_bytes());
-        std::array::from_fn(|index| hash[index])
+        core::array::from_fn(|index| hash[index])
     }
 
     pub fn lock_of(secret: &EndSecret) -> [u8; 16] {
         let hash = blake3::derive_key("embermesh charter lock", secret);
-        std::array::from_fn(|index| hash[index])
+        core::array::from_fn(|index| hash[index])
     }
 }
 

@@ -3,8 +3,11 @@
 mod filters;
 mod manifest;
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Reader, Role, Variant, Wire, wire_enum, wire_struct};
-use embermesh_link::Lane;
+use embermesh_hop::lane::Lane;
 use embermesh_trust::{Certificate, Signature};
 
 use crate::{Card, SharedNotice};

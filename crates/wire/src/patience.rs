@@ -1,7 +1,8 @@
 //! How long a receipt may be held back.
 
-use std::fmt;
-use std::time::Duration;
+use alloc::vec::Vec;
+use core::fmt;
+use core::time::Duration;
 
 use embermesh_bundle::{Malformed, Reader, Wire};
 

@@ -6,10 +6,11 @@
 //!
 //! A receiver that has a pattern from elsewhere can *promise* it by name. The sender then fills a slot with that name alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire};
-use embermesh_link::MAX_RECORD_BYTES;
+use embermesh_hop::lane::MAX_RECORD_BYTES;
 
 use crate::logs::PatternName;
 use crate::parcel::Contents;
@@ -190,5 +191,5 @@ fn name_of(pattern: &[u8]) -> PatternName {
 
 fn hash_of(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);
-    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    u64::from_le_bytes(core::array::from_fn(|index| hash.as_bytes()[index]))
 }

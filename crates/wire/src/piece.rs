@@ -1,6 +1,9 @@
 //! The unit that is stored, sent and counted: a whole small message, or 2 KiB of a larger one.
 
-use std::ops::{Range, RangeInclusive};
+use alloc::boxed::Box;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::ops::{Range, RangeInclusive};
 
 use embermesh_bundle::{
     Epoch, FlowId, MAX_MESSAGE_BYTES, MAX_SEQ, Malformed, MessageId, PIECE_BYTES, Port, Reader, Seq, Wire, pieces_in,

@@ -3,7 +3,8 @@
 //! It is added only to the age and the lifetime that a reader is shown. Routing, expiry and doubt all count from the
 //! acceptance, so an application's wrong clock cannot lose a message.
 
-use std::time::Duration;
+use alloc::vec::Vec;
+use core::time::Duration;
 
 use embermesh_bundle::Wire;
 

@@ -1,5 +1,8 @@
 //! The records that neighbours exchange over a link's lanes.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Variant, wire_enum};
 use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
@@ -24,7 +27,7 @@ const FLOW_TAGS: [u8; 7] = [RUN_TAG, PATIENT_RUN_TAG, 3, ANSWER_TAG, 5, 9, 10];
 const PARCEL_TAG: u8 = 12;
 pub const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
-const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
+const LONGEST_RECORD_BYTES: usize = embermesh_hop::lane::MAX_RECORD_BYTES - 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {

@@ -1,5 +1,7 @@
 //! The pieces of a run, each written as its difference from the one before. Their patterns come first.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{MAX_SEQ, Malformed, PIECE_BYTES, Reader, Seq, Wire};
 use embermesh_clock::Age;
 
@@ -116,9 +118,9 @@ impl RunWriter {
         let last_date = last.head.as_mut().and_then(|head| head.accepted_s.as_mut());
         let dates = last_date.zip(piece.head.accepted_s);
         let step_s =
-            dates.map_or(0, |(last_s, date_s)| i64::from(date_s) - i64::from(std::mem::replace(last_s, date_s)));
+            dates.map_or(0, |(last_s, date_s)| i64::from(date_s) - i64::from(core::mem::replace(last_s, date_s)));
         let lone = last.head.as_mut().filter(|head| head.first.or(piece.head.first).is_none());
-        let has_new_len = lone.is_some_and(|head| std::mem::replace(&mut head.len, piece.head.len) != piece.head.len);
+        let has_new_len = lone.is_some_and(|head| core::mem::replace(&mut head.len, piece.head.len) != piece.head.len);
         if last.head.as_ref() != Some(&piece.head) {
             out[flags_at] |= NEW_HEAD;
             piece.head.encode_short(out);

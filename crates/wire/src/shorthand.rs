@@ -7,8 +7,10 @@ mod runs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use alloc::boxed::Box;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Reader, Role, Seq, Wire};
 
@@ -145,7 +147,7 @@ impl ShorthandSent {
         self.hand = (self.hand + 1) % self.slots.len().max(1) as u16;
         let is_silent = |(_, last_use): &&mut (Slot, u32)| self.records.wrapping_sub(*last_use) as usize > 4 * most;
         let place = if let Some((slot, _)) = self.slots.get_mut(usize::from(self.hand)).filter(is_silent) {
-            self.places.remove(&std::mem::replace(slot, Slot::new(flow)).flow);
+            self.places.remove(&core::mem::replace(slot, Slot::new(flow)).flow);
             self.hand
         } else if self.slots.len() < most {
             self.slots.push((Slot::new(flow), self.records));

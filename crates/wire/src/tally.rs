@@ -1,5 +1,7 @@
 //! What has become of a flow, as its destination knows it.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Malformed, Ranges, Reader, Seq, Wire};
 
 /// A source that returns on an old disk may have lost its latest reports unread.

@@ -15,9 +15,10 @@ mod worth;
 use std::time::Duration;
 
 use ember::{Breadth, Ember};
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, named, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, named};
 use serde::{Deserialize, Serialize};
-pub use timetable::Visit;
+
+pub use crate::prospects::{Profile, Visit};
 
 /// In a crowd, nearly everybody is a little better placed than somebody. So a carrier there is worth a copy only if its
 /// wait is this share of the holder's, less a margin for how far waits drift between two tellings.
@@ -79,29 +80,6 @@ impl Policy {
             Self::Spray | Self::SprayPlus => Some(spray::DEPTH),
             Self::Epidemic | Self::Prophet => None,
         }
-    }
-}
-
-/// What a node says about its prospects when it meets another.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Profile {
-    /// It keeps meeting new neighbours.
-    pub roaming: bool,
-    /// A figure for each destination, whose meaning is the scheme's, sorted by destination.
-    pub prospects: Vec<(NodeId, u16)>,
-    /// How many seconds ago the freshest news that it has from each of those posts set out.
-    pub news: Vec<(NodeId, u16)>,
-}
-wire_struct!(Profile { roaming, prospects, news });
-
-impl Profile {
-    /// That of any post is the least of all, which suits a scheme whose figures are waits.
-    pub fn prospect(&self, destination: NodeId) -> Option<u16> {
-        if destination == NodeId::ANY_POST {
-            return self.prospects.iter().map(|&(_, figure)| figure).min();
-        }
-        let found = self.prospects.binary_search_by_key(&destination, |&(node, _)| node);
-        found.ok().map(|index| self.prospects[index].1)
     }
 }
 

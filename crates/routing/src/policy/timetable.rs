@@ -2,21 +2,14 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, wire_struct};
+use embermesh_bundle::{Instant, NodeId};
+
+use super::Visit;
 
 /// A visit that is this much early or late still counts as made.
 const GRACE: Duration = Duration::from_secs(60);
 /// Two misses in a row bring a plan below this. It is then ignored until visits come true again.
 const LEAST_TRUST: f32 = 0.3;
-
-/// A spell in reach of a post, in seconds from when the plan was published, so that no two clocks need agree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Visit {
-    pub post: NodeId,
-    pub from_s: u32,
-    pub until_s: u32,
-}
-wire_struct!(Visit { post, from_s, until_s });
 
 #[derive(Debug)]
 struct Appointment {

@@ -1,7 +1,9 @@
 //! Reports as ranges, in which form many take little room on a disk or with a neighbour.
 
-use embermesh_api::{Outcome, Report};
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Wire, wire_struct};
+use alloc::string::String;
+use alloc::vec::Vec;
+
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Outcome, Ranges, Report, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 /// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
@@ -43,7 +45,7 @@ pub fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
     let with_posts = |(alike, posts): (Alike, Vec<NodeId>)| {
         let seqs: Ranges = posts.iter().map(|post| u64::from(post.0)..u64::from(post.0) + 1).collect();
         let named = (!seqs.is_empty()).then(|| Alike { indexes: Ranges::default(), seqs, ..alike.clone() });
-        std::iter::once(alike).chain(named)
+        core::iter::once(alike).chain(named)
     };
     all.into_iter().flat_map(with_posts).collect()
 }

@@ -1,5 +1,7 @@
 //! What a device and an issuer say when lost disks leave the order of tasks unclear.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Epoch, FlowId, Ranges, Seq, wire_struct};
 
 use crate::piece::Retry;

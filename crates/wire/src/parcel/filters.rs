@@ -1,5 +1,8 @@
 //! Short summaries of what a hub or a post has. They may be a little wrong, which costs a copy too many or too few.
 
+use alloc::vec;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
 use crate::Notice;
@@ -87,7 +90,7 @@ impl Watermarks {
 impl Wire for Watermarks {
     fn encode(&self, out: &mut Vec<u8>) {
         let mut last = 0;
-        let step = |&(name, mark): &(u32, Seq)| (name.wrapping_sub(std::mem::replace(&mut last, name)), mark);
+        let step = |&(name, mark): &(u32, Seq)| (name.wrapping_sub(core::mem::replace(&mut last, name)), mark);
         (self.salt, self.by_name.iter().map(step).collect::<Vec<_>>()).encode(out);
     }
 

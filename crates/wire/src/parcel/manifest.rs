@@ -1,5 +1,7 @@
 //! A *manifest* lists pieces of many flows at once, and the *want list* that answers it says which are wanted.
 
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
 
 pub const MOST_FLOWS_LISTED: usize = 64;
@@ -36,7 +38,7 @@ impl Wire for Listing {
             let (FlowId { destination, class, .. }, mut last) = (flows[0].0, 0);
             (destination, (class, flows.len())).encode(out);
             for (id, pieces) in flows {
-                id.source.0.wrapping_sub(std::mem::replace(&mut last, id.source.0)).encode(out);
+                id.source.0.wrapping_sub(core::mem::replace(&mut last, id.source.0)).encode(out);
                 id.epoch.encode(out);
                 pieces.encode(out);
             }

@@ -1,6 +1,9 @@
 //! The *opening* of a run is all that comes before its first body. In shorthand, only the numbers in it that differ from a
 //! forecast are written, so that a reading's takes about 6 bytes in place of 37.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use embermesh_bundle::{Malformed, Reader, Wire};
 
 use crate::patterns::take_kept_patterns;
@@ -111,7 +114,7 @@ impl LastRun {
     /// Writes the opening of `record`, if it is a run like the last. Returns its flags, and the rest of the record.
     pub fn shorten<'a>(&self, record: &'a [u8], out: &mut Vec<u8>) -> Option<(u8, &'a [u8])> {
         let ((mut new, rest), last) = (Opening::read(record)?, self.opening()?);
-        let extras = (new.first.head.mark.take(), std::mem::take(&mut new.first.head.extensions));
+        let extras = (new.first.head.mark.take(), core::mem::take(&mut new.first.head.extensions));
         let (mut restored, mut flags, start) = (last.clone(), 0, out.len());
         for (number, flag) in NUMBERS {
             let error = new.get(number).wrapping_sub(self.forecast(number, &last, &restored, rest.len()));

@@ -4,12 +4,11 @@
 //! nothing, unless it is handed the [`Savings`] of the one before. So the limit needs no disk and no wall clock, and holds
 //! however often a node restarts or forgets.
 
-use std::time::Duration;
+use core::time::Duration;
 
 use embermesh_bundle::{Instant, wire_struct};
 
-use crate::channel::Channel;
-use crate::{Lane, RadioSpec};
+use crate::lane::Lane;
 
 const HOUR_S: f64 = 3600.0;
 /// The parts of an hour's allowance that a radio earns in an hour, and that it can save.
@@ -34,7 +33,6 @@ const SET_ASIDE: f64 = 1.0 / 8.0;
 const LATER_SET_ASIDE: f64 = 1.0 / 32.0;
 /// That is two frames on the slowest modem, and a tenth of a full reserve at 10%.
 const LENT_S: f64 = 1.5;
-const FEARED_OVERHEAD: Duration = Duration::from_millis(5);
 
 /// How an hour's allowance is shared out. The three always add up to the same.
 #[derive(Clone, Copy)]
@@ -97,11 +95,10 @@ pub struct Duty {
 }
 
 impl Duty {
-    pub fn new(spec: RadioSpec, now: Instant) -> Self {
-        let (hourly, frame) = (spec.duty_cycle * HOUR_S, Duration::from_nanos(Channel::new(spec).frame));
-        let parts = Parts::of(spec.duty_cycle);
-        let first_reserve = if spec.is_modem() { FIRST_FRAMES * frame.as_secs_f64() } else { f64::INFINITY };
-        let hourly = (spec.duty_cycle < 1.0).then_some(hourly);
+    /// A modem gives the airtime of its full frame.
+    pub fn new(duty_cycle: f64, modems_frame: Option<Duration>, now: Instant) -> Self {
+        let (hourly, parts) = ((duty_cycle < 1.0).then_some(duty_cycle * HOUR_S), Parts::of(duty_cycle));
+        let first_reserve = modems_frame.map_or(f64::INFINITY, |frame| FIRST_FRAMES * frame.as_secs_f64());
         Self { hourly, parts, credit: 0.0, reserve: 0.0, first_reserve, counted_at: now, lends_reserve: false }
     }
 
@@ -133,7 +130,7 @@ impl Duty {
             match burst + kept - self.credit {
                 _ if burst > hourly * self.parts.saved => Instant::from_micros(u64::MAX),
                 ..=0.0 => Instant::ZERO,
-                lacking => self.counted_at + Duration::from_micros((1e6 * lacking / self.rate(hourly)).ceil() as u64),
+                lacking => self.counted_at + Duration::from_micros(rounded_up(1e6 * lacking / self.rate(hourly))),
             }
         })
     }
@@ -230,21 +227,12 @@ pub fn sustained_share(duty_cycle: f64) -> f64 {
     if duty_cycle < 1.0 { duty_cycle * Parts::of(duty_cycle).earned } else { 1.0 }
 }
 
-impl RadioSpec {
-    /// Whether its longest burst fits in the usual savings of its duty cycle. If not, it could hardly ever send.
-    pub fn can_send(&self) -> bool {
-        let channel = Channel::new(*self);
-        let burst = if self.is_modem() { Duration::from_nanos(channel.frame) } else { ip_burst(&channel, false) };
-        self.duty_cycle >= 1.0 || burst.as_secs_f64() <= self.duty_cycle * HOUR_S * SAVED
-    }
+/// Whether so much airtime fits in the usual savings of a duty cycle.
+pub fn can_save(duty_cycle: f64, airtime: Duration) -> bool {
+    duty_cycle >= 1.0 || airtime.as_secs_f64() <= duty_cycle * HOUR_S * SAVED
 }
 
-/// The most that a datagram is likely to take on an IP radio, whose overhead a node can only measure.
-pub fn ip_airtime(channel: &Channel, is_measured: bool, bytes: usize) -> Duration {
-    Duration::from_nanos(channel.airtime(bytes) * 17 / 16) + if is_measured { Duration::ZERO } else { FEARED_OVERHEAD }
-}
-
-/// An IP radio is timed with two frames that go together, behind a mark.
-pub fn ip_burst(channel: &Channel, is_measured: bool) -> Duration {
-    3 * ip_airtime(channel, is_measured, channel.frame_bytes)
+/// `core` has no `ceil`.
+fn rounded_up(number: f64) -> u64 {
+    (number as u64).saturating_add(((number as u64 as f64) < number).into())
 }

@@ -1,6 +1,6 @@
 //! A place on the ground, as it goes on air.
 
-use embermesh_bundle::wire_struct;
+use crate::wire_struct;
 
 const STEPS_A_DEGREE: f64 = 100_000.0;
 
@@ -15,7 +15,7 @@ wire_struct!(Location { north, east });
 
 impl Location {
     pub fn new(latitude: f64, longitude: f64) -> Self {
-        let [north, east] = [latitude, longitude].map(|degrees| ((degrees + 180.0) * STEPS_A_DEGREE).round() as u32);
+        let [north, east] = [latitude, longitude].map(|degrees| ((degrees + 180.0) * STEPS_A_DEGREE + 0.5) as u32);
         Self { north, east }
     }
 
