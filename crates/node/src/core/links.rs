@@ -70,6 +70,7 @@ impl Core {
     }
 
     fn hear_shorthand(&mut self, from: NodeId, lane: Lane, bytes: &[u8]) -> Result<(), Malformed> {
+        tracing::trace!(%from, bytes = bytes.len(), "record");
         let neighbour = self.common.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
         let restored = neighbour.shorthand_heard[lane as usize].restore(self.common.role, bytes)?;
         self.hear_abridged(from, lane, restored.as_deref().unwrap_or(bytes))

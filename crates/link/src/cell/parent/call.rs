@@ -217,7 +217,10 @@ impl Parent {
         let entry_bytes = if self.members.len() <= MANY_SEATS { 1 } else { 2 };
         let members = (0..).zip(&mut self.members);
         members
-            .filter_map(|(seat, member)| {
+            .filter_map(|(seat, member): (Seat, _)| {
+                // A welcome names the seat in full.
+                let entry_bytes =
+                    if member.joining.is_some() { seat.to_bytes().len().max(entry_bytes) } else { entry_bytes };
                 Some((seat, member.claim(lanes, (entry_bytes, self.pace.is_thrifty()), station, source)?))
             })
             .unzip()
