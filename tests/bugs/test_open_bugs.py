@@ -120,25 +120,3 @@ def test_a_sensors_heap_does_not_grow_in_a_day(tmp_path):
     early, late = mean(heap[sixth : 2 * sixth]), mean(heap[-sixth:])
     if late > 1.01 * early:
         raise BugShows(f"from {early:.0f} to {late:.0f} bytes")
-
-
-def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
-    """A truck goes between post 1 and the drone, which stands beside sensor 4. It is away as the drone restarts."""
-    visits = [(at, 1, 2) for at in range(0, 7200, 120)] + [(at, 2, 3) for at in range(60, 7200, 120)]
-    files = {
-        "workload.toml": "duration_s = 7200\n[radios.field]\nrate_bps = 2000000\ndelay_ms = 5\nmtu = 1200",
-        "nodes.csv": "node,role,radios,storage_bytes\n"
-        + "".join(f"{n},{role},field,4000000\n" for n, role in enumerate(["post", "truck", "drone", "sensor"], 1)),
-        "contacts.csv": "start_s,end_s,a,b,radio,loss\n0,7200,3,4,field,0\n"
-        + "".join(f"{at},{at + 30},{a},{b},field,0\n" for at, a, b in visits),
-        "traffic.csv": "at_s,from,to,kind,bytes,lifetime_s,count,every_s\n335,4,1,reading,100,86400,5,2",
-        "faults.csv": "at_s,node,fault,for_s,value\n380,3,kill,5,",
-    }
-    for name, text in files.items():
-        (tmp_path / name).write_text(text)
-    play(BINARY, "sim", tmp_path, "--out", tmp_path / "record")
-    with (tmp_path / "record/events.csv").open() as file:
-        events = [row["event"] for row in csv.DictReader(file)]
-    assert events.count("accepted") == 5
-    if events.count("delivered") < 5:
-        raise BugShows(f"{events.count('delivered')} of 5 readings arrived in two hours")

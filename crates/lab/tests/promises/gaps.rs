@@ -1,6 +1,7 @@
 //! Where copies go while there is no path.
 
 use embermesh_bundle::{Class, MessageId, Role};
+use embermesh_lab::faults::Action::{Kill, Start};
 use embermesh_lab::sim::{Harness, Options};
 use embermesh_node::{Policy, Tuning};
 
@@ -66,6 +67,23 @@ fn a_reading_crosses_sensors_to_a_better_placed_carrier_and_not_back() {
     bridge(&mut mesh);
     assert!(holds(&mesh, COURIER, downhill));
     assert!(!holds(&mesh, STRAY, uphill));
+}
+
+/// A restart forgets what was left of a reading's share of the copies.
+#[test]
+fn a_reading_goes_downhill_after_its_holders_have_restarted() {
+    for restarted in [STRAY, SENSORS[3]] {
+        let mut mesh = after_some_rounds(Policy::Ember);
+        let id = reading(&mut mesh, SENSORS[3]);
+        mesh.act(restarted, [Kill, Start]);
+        meet(&mut mesh, SENSORS[3], STRAY, 30.0);
+        mesh.act(restarted, [Kill, Start]);
+        assert!(holds(&mesh, STRAY, id));
+        meet(&mut mesh, POST, COURIER, 30.0);
+        meet(&mut mesh, STRAY, COURIER, 30.0);
+        meet(&mut mesh, POST, COURIER, 30.0);
+        assert!(mesh.delivered(POST).contains(&id), "node {restarted} has restarted");
+    }
 }
 
 #[test]

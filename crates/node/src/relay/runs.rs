@@ -37,6 +37,7 @@ impl Courier<'_> {
         let outlives_shares = self.view().outlives_shares(id);
         let is_last_resort = purpose == Purpose::Copy
             && (self.common.keyring.is_for_me(id)
+                || self.view().lists_without_share(id)
                 || self.common.neighbours.values().any(|one| self.view().last_resort(id, one).is_some()));
         let (flow, policy) = (self.common.flows.get_mut(&id)?, self.common.tuning.policy);
         flow.relay.sole_copy.subtract(pieces);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Seq};
-use embermesh_routing::Policy;
+use embermesh_bundle::{Class, FlowId, Ranges, Role, Seq};
+use embermesh_routing::{Policy, Selection};
 use embermesh_wire::Purpose;
 use embermesh_wire::piece::NO_SHARE;
 
@@ -36,6 +36,18 @@ impl View<'_> {
     /// Whether hubs swap a flow's copies by the manifest, however near they are.
     pub(super) fn is_swapped(&self, id: FlowId) -> bool {
         id.class.is_urgent() || (id.class == Class::Reading && self.keyring.is_post(id.destination))
+    }
+
+    /// Whether readings go to such a partner even without a share. A restart forgets what was left of one, and a long path uses
+    /// it up. Only a hub with a much better wait takes them, so each hub gets one copy at most.
+    pub(super) fn needs_no_share(&self, partner: Role, selection: Selection) -> bool {
+        let limit = self.tuning.policy.depth_limit(Class::Reading, Duration::ZERO);
+        ![self.role, partner].contains(&Role::Sensor) && limit.is_some_and(|limit| selection.most_depth >= limit)
+    }
+
+    /// Whether [such a partner](Self::needs_no_share) may have asked for pieces of this flow.
+    pub(super) fn lists_without_share(&self, id: FlowId) -> bool {
+        self.scheme.swaps_readings() && self.role != Role::Sensor && id.class == Class::Reading && self.is_swapped(id)
     }
 
     /// Whether a flow's pieces go on without a share once they are [`LATE`]. They have few shares, and those may have

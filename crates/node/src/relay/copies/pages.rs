@@ -41,8 +41,9 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
     let any_post = (![view.role, partner.role].contains(&Role::Post)).then_some(NodeId::ANY_POST);
     for post in view.keyring.posts().into_iter().chain(any_post).filter(is_out_of_reach).filter(is_worth_the_air) {
         let Some(selection) = view.scheme.readings_for(post, partner.encounter(), reach, view.now) else { continue };
+        let needs_no_share = view.needs_no_share(partner.role, selection);
         for (&id, flow) in view.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
-            let mut pieces = unoffered(partner, swaps, id, flow);
+            let mut pieces = unoffered(partner, swaps, id, flow, needs_no_share);
             if pieces.is_empty() {
                 continue;
             }
@@ -118,14 +119,14 @@ pub fn ripe_at(view: &View, flow: &Flow) -> Option<Instant> {
 }
 
 pub fn lacked_by(view: &View, partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
-    let pieces = unoffered(partner, swaps, id, flow);
+    let pieces = unoffered(partner, swaps, id, flow, false);
     let is_fit = |held: &&Held| partner.role != Role::Sensor || depots::suits(view, held);
     flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(|&seq| partner.lacks(Key::new(&id, seq))).collect()
 }
 
 /// The pieces that may be copied, and that the partner's place is not known to have.
-fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
-    let mut pieces = flow.held().without(&flow.relay.spent.pieces);
+fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow, needs_no_share: bool) -> Ranges {
+    let mut pieces = if needs_no_share { flow.held().clone() } else { flow.held().without(&flow.relay.spent.pieces) };
     if partner.role != Role::Sensor {
         pieces.add(&flow.needing_no_share(id));
     }
@@ -147,15 +148,22 @@ struct Entry {
 impl Entry {
     fn of(view: &View, id: FlowId, flow: &Flow, pieces: &Ranges, selection: Selection) -> Option<Self> {
         let Selection { min_age, most_depth } = selection;
+        let limit = view
+            .tuning
+            .policy
+            .depth_limit(id.class, Duration::ZERO)
+            .filter(|_| id.class == Class::Reading)
+            .unwrap_or(u8::MAX);
+        let depth_of = |held: &Held| held.depth.min(limit);
         let is_chosen = |held: &&Held| {
-            held.depth <= most_depth && (min_age.is_zero() || view.clock.least_age(held.stamp) >= min_age)
+            depth_of(held) <= most_depth && (min_age.is_zero() || view.clock.least_age(held.stamp) >= min_age)
         };
         let newest = flow.among(pieces).rfind(is_chosen)?;
         let mut pieces: Ranges = flow.among(pieces).filter(is_chosen).map(|held| held.seq).collect();
         Some(Self {
             id,
             pieces: pieces.split_lowest(MOST_RANGES_LISTED),
-            margin: most_depth - newest.depth,
+            margin: most_depth - depth_of(newest),
             bytes_each: newest.bytes,
         })
     }
