@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io, panic};
+use std::{fs, panic};
 
 use anyhow::Context;
 use embermesh_bundle::Class;
@@ -16,9 +16,6 @@ use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
 use embermesh_report::{Played, Run};
 use embermesh_workload::Workload;
-use tracing_subscriber::filter::{Targets, dynamic_filter_fn};
-use tracing_subscriber::fmt::format::Writer;
-use tracing_subscriber::prelude::*;
 
 /// The virtual time between looks at the progress line.
 const STRIDE_S: f64 = 10.0;
@@ -239,15 +236,5 @@ fn log_in_virtual_time(nodes: Vec<u32>) -> anyhow::Result<()> {
         eprintln!("\nwhile running node {node} at {t_s:.6} s:");
         report_panic(info);
     }));
-    if let Ok(wanted) = std::env::var("EMBERMESH_LOG") {
-        let stamp: fn(&mut Writer) -> std::fmt::Result = |line| {
-            let Spotlight { node, t_s } = Spotlight::current();
-            write!(line, "{t_s:11.6} node {node}")
-        };
-        let chosen = dynamic_filter_fn(move |_, _| nodes.is_empty() || nodes.contains(&Spotlight::current().node.0));
-        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(false).with_timer(stamp);
-        let wanted: Targets = wanted.parse().context("EMBERMESH_LOG")?;
-        tracing_subscriber::registry().with(wanted).with(lines.with_filter(chosen)).init();
-    }
-    Ok(())
+    embermesh_lab::sim::log_in_virtual_time(nodes).context("EMBERMESH_LOG")
 }

@@ -10,6 +10,8 @@ use crate::timing::NEVER;
 
 /// A peer that is heard, and does not hear, is given up after so many tries.
 const MOST_TRIES: u8 = 28;
+/// A link that has no more failures than this for each success is fair.
+const FAIR_FAILURES: u8 = 2;
 /// One that is heard is not asked sooner than this whether their meeting stands.
 const LEAST_UNPROVEN: Duration = Duration::from_secs(30);
 
@@ -33,6 +35,8 @@ pub struct Vigil {
     check_at: Instant,
     /// The tries that have failed in a row, and those of them since the peer was heard.
     pub failures: u8,
+    /// Its failures, less a few for each success. It grows where most tries fail.
+    pub toil: u8,
     failing_since: Instant,
     silent_tries: u8,
     silent_since: Instant,
@@ -47,6 +51,7 @@ impl Vigil {
             listens_at: [Instant::ZERO; 2],
             check_at: NEVER,
             failures: 0,
+            toil: 0,
             failing_since: now,
             silent_tries: 0,
             silent_since: now,
@@ -59,13 +64,13 @@ impl Vigil {
 
     pub fn handle_answer(&mut self, now: Instant) {
         self.hear(now);
-        (self.proven_at, self.failures) = (now, 0);
+        (self.proven_at, self.failures, self.toil) = (now, 0, self.toil.saturating_sub(FAIR_FAILURES));
     }
 
     /// A try that was made `at` that time has had no answer.
     pub fn handle_failure(&mut self, at: Instant) {
         self.failing_since = if self.failures == 0 { at } else { self.failing_since };
-        self.failures = self.failures.saturating_add(1);
+        (self.failures, self.toil) = (self.failures.saturating_add(1), MOST_TRIES.min(self.toil + 1));
         if self.heard_at <= at {
             self.silent_since = if self.silent_tries == 0 { at } else { self.silent_since };
             self.silent_tries = self.silent_tries.saturating_add(1);

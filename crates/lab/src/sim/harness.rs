@@ -94,6 +94,7 @@ impl Harness {
 
     /// The same, with nodes that pack as `options` say.
     pub fn packing(mut workload: Workload, options: Options) -> Self {
+        super::log_in_virtual_time(Vec::new()).unwrap();
         workload.traffic.iter_mut().for_each(|row| row.count = 0);
         let readers: BTreeMap<_, _> = workload.nodes.iter().map(|node| (node.id.0, Reader::default())).collect();
         let mut mesh = Mesh::enrol(Arc::new(Script::new(workload)), options).unwrap();

@@ -12,6 +12,7 @@ mod host;
 mod inspector;
 mod island;
 mod lockstep;
+mod logging;
 mod mesh;
 mod ports;
 mod posts;
@@ -28,6 +29,7 @@ use embermesh_node::{Copying, Tariff, Tuning};
 
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
+pub use self::logging::log_in_virtual_time;
 pub use self::mesh::Mesh;
 pub use self::posts::Posts;
 pub use self::sleep::{Ears, Nap};

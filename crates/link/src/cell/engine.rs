@@ -24,8 +24,6 @@ const MEETING_FRAMES: u32 = 3;
 const CHECKS_PART: u32 = 16;
 /// Where other cells drown a peer, its silence means less, and must last so many times as long.
 const CHECKS_AMID_RIVALS: u32 = 4;
-/// With no other radio, a peer that is faint or deaf is tried for longer.
-const MOST_TRIES_BESIDE_ANOTHER: u8 = 6;
 const MOST_FAREWELLS: usize = 8;
 
 impl ModemEngine for Cell {
@@ -212,14 +210,7 @@ impl ModemEngine for Cell {
     }
 
     fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
-        let former = match elsewhere {
-            Some(elsewhere) => self.neighbours.elsewhere.insert(peer, elsewhere),
-            None => self.neighbours.elsewhere.remove(&peer),
-        };
-        self.neighbours.has_changed |= former != elsewhere;
-        if elsewhere == Some(Elsewhere::Better) && former != elsewhere {
-            self.end_meeting(peer);
-        }
+        self.follow_elsewhere(peer, elsewhere);
     }
 
     fn take_turned_away(&mut self) -> Option<NodeId> {
@@ -233,14 +224,11 @@ impl ModemEngine for Cell {
     }
 
     fn unanswering(&self) -> Vec<NodeId> {
-        let parents = self.children.iter().map(|(node, child)| (*node, &child.vigil));
-        let failing =
-            parents.chain(self.parent.failing()).filter(|(_, vigil)| vigil.failures >= MOST_TRIES_BESIDE_ANOTHER);
-        failing.map(|(node, _)| node).collect()
+        self.toiling()
     }
 
-    fn has_made_way_in_vain(&self, _: NodeId) -> bool {
-        false
+    fn has_made_way_in_vain(&self, peer: NodeId) -> bool {
+        self.made_way_in_vain(peer)
     }
 
     fn cast_gate(&self) -> Instant {

@@ -145,7 +145,7 @@ impl Cell {
     fn begin_meeting(&mut self, certificate: Certificate, dialect: Dialect, opened_at: Instant) {
         let peer = certificate.node;
         self.announce_end(peer);
-        if self.identity.has_banned(&certificate) || self.neighbours.is_better_elsewhere(peer) {
+        if self.identity.has_banned(&certificate) || self.is_better_elsewhere(peer) {
             return self.end_meeting(peer);
         }
         tracing::debug!(%peer, "met");

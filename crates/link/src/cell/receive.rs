@@ -97,7 +97,7 @@ impl Cell {
             return None;
         }
         self.neighbours.admit(me, (join.from, join.role), from, self.assumed_interval(), now)?;
-        if self.neighbours.is_better_elsewhere(node) {
+        if self.is_better_elsewhere(node) {
             self.turned_away = Some(node);
             return None;
         }
@@ -140,7 +140,7 @@ impl Cell {
         self.heed_carrier(call);
         let is_invited = call.welcomes.iter().any(|welcome| welcome.node == me.node && welcome.answer.is_empty());
         if is_invited && !self.children.contains_key(&node) {
-            if self.neighbours.is_better_elsewhere(node) {
+            if self.is_better_elsewhere(node) {
                 self.turned_away = Some(node);
             } else if !self.parent.is_joining(node) || !self.outranks(node, call.role) {
                 self.parent.drop_join(node, now);
@@ -188,7 +188,7 @@ impl Cell {
         }
         let is_newcomer = self.neighbours.all[&node].heard_since == self.station.now;
         let is_looking = is_newcomer && (call.depth == CUT_OFF && self.depth == CUT_OFF || call.role.is_carrier());
-        let is_met = self.meetings.contains_key(&node) || self.neighbours.is_better_elsewhere(node);
+        let is_met = self.meetings.contains_key(&node) || self.is_better_elsewhere(node);
         let will_join = self.joins_unasked(&self.neighbours.all[&node], self.depth);
         if !is_met && !will_join && (self.depth.saturating_add(1) < call.depth || is_looking && !self.is_joining()) {
             self.answer_with_beacon();

@@ -118,7 +118,7 @@ impl Cell {
 
     /// A neighbour may pass between two beacons, so a node that is alone with an only copy sends more, out of its savings.
     fn seeks_second_disk_at(&self, duty: &Duty, source: &mut dyn Outbound) -> Instant {
-        let is_alone = self.children.is_empty() && self.parent.crowd() == 0 && self.neighbours.elsewhere.is_empty();
+        let is_alone = self.children.is_empty() && self.parent.crowd() == 0 && !self.neighbours.choice.has_met_any();
         if is_alone && self.crowd() <= FEW && source.lacks_second_disk() {
             self.beacons.seeking_at.max(duty.plentiful_at().unwrap_or_default())
         } else {
@@ -200,8 +200,10 @@ impl Cell {
     }
 
     fn call(&mut self, is_beacon_due: bool, lent: Option<Lent>, duty: &Duty, source: &mut dyn Outbound) -> Step {
+        // A node that makes do with a worse radio is looking for its neighbours on this one.
+        let depth = if self.neighbours.choice.makes_do() { CUT_OFF } else { self.depth };
         let pause = (is_beacon_due && self.parent.can_beacon())
-            .then(|| self.beacons.pause(self.depth, self.crowd(), duty, &self.station));
+            .then(|| self.beacons.pause(depth, self.crowd(), duty, &self.station));
         let beacon = pause.map(|pause| Beacon {
             interval: Level::tenths(pause + self.own_period()),
             banner: Some(source.banner()).filter(|banner| banner.len() <= MAX_BANNER_BYTES).unwrap_or_default(),

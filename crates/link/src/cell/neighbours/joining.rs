@@ -13,7 +13,6 @@ use embermesh_hop::wire::{CUT_OFF, Depth};
 use super::Neighbour;
 use crate::Outbound;
 use crate::cell::Cell;
-use crate::engine::Elsewhere;
 
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
@@ -46,7 +45,8 @@ impl Cell {
                 && it.depth_offered() >= depth
                 && it.role == Role::Sensor
         };
-        let ready_at = |it: &Neighbour| it.shunned_until.max(if can_wait(it) { now + REVIEW } else { now });
+        let rests_until = |it: &Neighbour| it.shunned_until.max(self.neighbours.choice.avoided_until(it.party.node));
+        let ready_at = |it: &Neighbour| rests_until(it).max(if can_wait(it) { now + REVIEW } else { now });
         // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };
         let rank = |it: &Neighbour| {
@@ -101,13 +101,12 @@ impl Cell {
     /// `depth` is what this node has, or will have from those that it has met.
     fn has_use_for(&self, neighbour: &Neighbour, depth: Depth) -> bool {
         let node = neighbour.party.node;
-        let elsewhere = self.neighbours.elsewhere.get(&node);
         let is_of_use = neighbour.is_wanted
             || neighbour.depth_offered() < depth
             || self.joins_unasked(neighbour, depth)
-            || elsewhere.is_some();
+            || self.neighbours.choice.is_met(node);
         is_of_use
-            && elsewhere != Some(&Elsewhere::Better)
+            && !self.neighbours.choice.is_better_elsewhere(node, NEVER)
             && !self.meetings.contains_key(&node)
             && !self.parent.is_joining(node)
     }

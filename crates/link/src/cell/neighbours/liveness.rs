@@ -63,9 +63,17 @@ impl Cell {
 
     /// When the next peer is to be given up, and which.
     pub(in crate::cell) fn next_loss(&self) -> Option<(Instant, NodeId)> {
+        let lost_at = |node, vigil: &Vigil| match self.has_lost_challenge(node, vigil) {
+            true => Instant::ZERO,
+            false => vigil.give_up_at(self.patience(node)),
+        };
+        self.failing().map(|(node, vigil)| (lost_at(node, vigil), node)).min().filter(|(at, _)| *at < NEVER)
+    }
+
+    /// The peers whose last try has failed.
+    pub(super) fn failing(&self) -> impl Iterator<Item = (NodeId, &Vigil)> {
         let parents = self.children.iter().map(|(node, child)| (*node, &child.vigil));
-        let failing = parents.filter(|(_, vigil)| vigil.failures > 0).chain(self.parent.failing());
-        failing.map(|(node, vigil)| (vigil.give_up_at(self.patience(node)), node)).min().filter(|(at, _)| *at < NEVER)
+        parents.filter(|(_, vigil)| vigil.failures > 0).chain(self.parent.failing())
     }
 
     pub(in crate::cell) fn give_up_the_silent(&mut self) {
@@ -76,6 +84,7 @@ impl Cell {
             if let Some(neighbour) = self.neighbours.all.get_mut(&node).filter(|_| !self.meetings.contains_key(&node)) {
                 is_heard.then(|| self.neighbours.strangers.note(now, neighbour.address, Oddity::Unanswering { node }));
             }
+            self.make_way(node);
             self.end_meeting(node);
             self.shun(node);
         }
@@ -118,7 +127,6 @@ impl Cell {
         let (frame, neighbour) = (self.station.timing.frame(), self.neighbours.all.get(&node));
         let can_move = self.station.role.is_carrier() || neighbour.is_some_and(|it| it.role.is_carrier());
         let terms = self.children.get(&node).map(|child| child.terms()).unwrap_or_default();
-        let is_challenged = self.meetings.get(&node).is_some_and(|met| met.is_challenged);
         // A peer may be waiting out the rounds of cells that this node cannot hear.
         let least = if can_move { LEAST_SILENCE } else { 3 * ROUND };
         // A peer under the same duty cycle may be saving up for its answer.
@@ -129,6 +137,6 @@ impl Cell {
             // It has let its summonses go unanswered too.
             return Patience { tries: FEW_TRIES, silence: silence.max(excused + LEAST_SILENCE) };
         }
-        Patience { tries: if can_move || terms.books || is_challenged { FEW_TRIES } else { TRIES }, silence }
+        Patience { tries: if can_move || terms.books { FEW_TRIES } else { TRIES }, silence }
     }
 }

@@ -3,11 +3,13 @@
 //! | module | job |
 //! | --- | --- |
 //! | `beacons` | when this node makes itself known |
+//! | `choice` | making way for another radio |
 //! | `joining` | whom it joins or invites, and when |
 //! | `liveness` | how long a silence may last |
 //! | `price` | what a link costs |
 
 pub mod beacons;
+mod choice;
 mod joining;
 mod liveness;
 pub mod price;
@@ -22,8 +24,8 @@ use embermesh_hop::station::Station;
 use embermesh_hop::wire::{CUT_OFF, Call, Depth, Handle, Terms};
 use embermesh_trust::Certificate;
 
+use self::choice::Choice;
 use self::price::Reception;
-use crate::engine::Elsewhere;
 use crate::handshake::Identity;
 use crate::strangers::Strangers;
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
@@ -78,8 +80,7 @@ impl Neighbour {
 #[derive(Default)]
 pub struct Neighbours {
     pub all: BTreeMap<NodeId, Neighbour>,
-    /// Those that are met on another radio.
-    pub elsewhere: BTreeMap<NodeId, Elsewhere>,
+    pub choice: Choice,
     pub strangers: Strangers,
     /// Somebody new or long silent, or a new banner, has been heard.
     pub has_news: bool,
@@ -206,10 +207,6 @@ impl Neighbours {
         if let Some((_, at)) = self.sought.filter(|(hub, _)| *hub == parent) {
             self.expects_route_until = at + station.timing.frame() * ROUTE_WITHIN;
         }
-    }
-
-    pub fn is_better_elsewhere(&self, node: NodeId) -> bool {
-        self.elsewhere.get(&node) == Some(&Elsewhere::Better)
     }
 }
 
