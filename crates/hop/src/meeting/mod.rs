@@ -34,6 +34,7 @@ const OFFSET_BYTES: usize = 2;
 const WINDOW: u64 = 8192;
 const TASK_BYTES: u64 = 128;
 const NUMBERS: u64 = 64;
+const MOST_GIVEN_UP: usize = 4;
 /// In the second byte.
 const IS_SETTLED: u8 = 0x40;
 const HAS_MISSED: u8 = 0x80;
@@ -59,6 +60,8 @@ pub struct Meeting {
     /// The number of the last parcel. The first is 1.
     sent: u64,
     flights: Vec<(u64, Ranges)>,
+    /// The last that were taken to be lost with no word from the peer. Their acknowledgement may only be late.
+    given_up: Vec<(u64, Ranges)>,
     receiving: [ReceiveLane; 2],
     /// The highest number that has come, and a bit for each of those before it that has not.
     heard: u64,
@@ -108,6 +111,7 @@ impl Meeting {
             streak: 0,
             sent: 0,
             flights: Vec::new(),
+            given_up: Vec::new(),
             receiving: Default::default(),
             heard: 0,
             missed: 0,
@@ -225,9 +229,11 @@ impl Meeting {
 
     /// Takes whatever is still in flight to be lost.
     pub fn give_up_flights(&mut self, now: Instant) {
-        for (_, ranges) in core::mem::take(&mut self.flights) {
+        for (number, ranges) in core::mem::take(&mut self.flights) {
+            self.given_up.push((number, ranges.clone()));
             self.settle(ranges, false, now);
         }
+        self.given_up.drain(..self.given_up.len().saturating_sub(MOST_GIVEN_UP));
     }
 
     /// What a parcel would spend on placing its bytes, if it took from each of these lanes that has any.
@@ -359,6 +365,13 @@ impl Meeting {
 
     fn acknowledge(&mut self, highest: u64, missed: u16, now: Instant) {
         self.acknowledged = highest;
+        // The peer may have been told to forget what it had missed, so only the highest is certain.
+        let late = self.given_up.iter().find(|(number, _)| *number == highest).map(|(_, ranges)| ranges.clone());
+        self.given_up.retain(|(number, _)| *number > highest);
+        for (lane, range) in late.into_iter().flat_map(|ranges| Lane::ALL.into_iter().zip(ranges)) {
+            self.sending[lane as usize].acknowledge(range);
+            self.review_due(lane, now);
+        }
         let judged = self.flights.partition_point(|(number, _)| *number <= highest);
         for (number, ranges) in Vec::from_iter(self.flights.drain(..judged)) {
             let age = highest - number;

@@ -58,6 +58,22 @@ fn a_ditto_acknowledges_a_frame_and_repeats_the_signal_once() {
 }
 
 #[test]
+fn answers_that_each_come_a_frame_late_still_free_its_bytes() {
+    let [mut child, mut parent] = pair();
+    queue(&mut child, Lane::Urgent, &[7; 500]);
+    let (mut answer, mut records) = (None, Vec::new());
+    for _ in 0..10 {
+        records.extend(pass(&mut child, &mut parent));
+        if let Some(late) = answer.replace(parcel(&mut parent, 0)) {
+            child.open(&late, 0, NOW).unwrap().unwrap();
+        }
+        child.give_up_flights(NOW);
+    }
+    assert_eq!(records, [(Lane::Urgent, vec![7; 500])]);
+    assert!(child.is_settled());
+}
+
+#[test]
 fn one_short_entry_makes_up_for_another_that_was_lost() {
     let [mut child, mut parent] = awaiting_a_signal();
     let _lost = parent.seal_short(parent.fits_short_entry(false).unwrap(), NOW);

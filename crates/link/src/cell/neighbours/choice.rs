@@ -58,9 +58,8 @@ impl Choice {
         self.elsewhere.values().any(|it| *it != Elsewhere::Better)
     }
 
-    /// Any radio is better than one that has just failed.
-    pub fn is_better_elsewhere(&self, node: NodeId, now: Instant) -> bool {
-        self.elsewhere.get(&node) == Some(&Elsewhere::Better) || now < self.avoided_until(node)
+    pub fn is_met_on_better(&self, node: NodeId) -> bool {
+        self.elsewhere.get(&node) == Some(&Elsewhere::Better)
     }
 
     pub fn avoided_until(&self, node: NodeId) -> Instant {
@@ -100,8 +99,9 @@ impl Cell {
         }
     }
 
+    /// Any radio is better than one that has just failed.
     pub(in crate::cell) fn is_better_elsewhere(&self, node: NodeId) -> bool {
-        self.neighbours.choice.is_better_elsewhere(node, self.station.now)
+        self.neighbours.choice.is_met_on_better(node) || self.station.now < self.neighbours.choice.avoided_until(node)
     }
 
     /// Those for whom another radio would be better, if there is one.

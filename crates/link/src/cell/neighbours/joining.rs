@@ -106,7 +106,7 @@ impl Cell {
             || self.joins_unasked(neighbour, depth)
             || self.neighbours.choice.is_met(node);
         is_of_use
-            && !self.neighbours.choice.is_better_elsewhere(node, NEVER)
+            && !self.neighbours.choice.is_met_on_better(node)
             && !self.meetings.contains_key(&node)
             && !self.parent.is_joining(node)
     }
