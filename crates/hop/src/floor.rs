@@ -34,6 +34,7 @@ pub struct Floor {
     eased_at: Instant,
     /// Until then somebody has it. After that it is only resting.
     held_until: Instant,
+    yielded_until: Instant,
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
     counted_at: Instant,
@@ -49,6 +50,7 @@ impl Floor {
             shut: now..now,
             eased_at: now,
             held_until: now,
+            yielded_until: now,
             taken: Duration::ZERO,
             counted_at: now,
             contended_until: now,
@@ -71,6 +73,12 @@ impl Floor {
         self.close(now, until);
     }
 
+    /// The same, for another node's round, which this node's own does not [`amend`](Self::amend).
+    pub fn yield_until(&mut self, now: Instant, until: Instant) {
+        self.yielded_until = self.yielded_until.max(until);
+        self.reserve(now, until);
+    }
+
     /// Whether somebody has it or is about to, or it needs a long rest. Otherwise an answer may go, though it is not open.
     pub fn is_held(&self, now: Instant) -> bool {
         now < self.held_until || self.shut.contains(&now) || now + BURST / 2 < self.open_from
@@ -86,6 +94,7 @@ impl Floor {
 
     /// The round that has the floor turns out to end at another time.
     pub fn amend(&mut self, now: Instant, until: Instant) {
+        let until = until.max(self.yielded_until);
         self.reserve(now, until);
         self.open_from = self.open_from.min(until.max(now));
         self.held_until = self.held_until.min(self.open_from);
@@ -180,6 +189,15 @@ impl Floor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_round_that_ends_early_leaves_another_cells_its_time() {
+        let mut floor = Floor::new(Duration::from_millis(10), at(0));
+        floor.reserve(at(0), at(900));
+        floor.yield_until(at(50), at(600));
+        floor.amend(at(100), at(100));
+        assert_eq!(floor.free_at(), at(600));
+    }
 
     fn at(ms: u64) -> Instant {
         Instant::from_micros(1000 * ms)

@@ -69,6 +69,7 @@ impl Child {
                 at: now + turn.start,
                 bytes: size.bytes(),
                 is_begun: false,
+                is_reply: entry.is_some_and(|entry| call.awaits_reply(entry)),
                 is_lent: false,
                 may_lend: true,
                 round_ends,
@@ -133,6 +134,7 @@ impl Child {
                     self.promised = self.asking.handle_answer().unwrap_or(self.promised);
                 }
                 (self.joining, self.disowned) = (None, 0);
+                self.met = self.met.or(self.seat.map(|seat| (self.parent, seat)));
                 if self.meeting.as_ref().is_some_and(|it| it.is_settled()) {
                     self.acknowledged_until = self.emptied_at;
                 }

@@ -7,6 +7,7 @@
 //! | `join`, `speak` | what it says before it has a meeting, and in one |
 //! | `need`, `forecast` | the turn that it asks for, and what it expects to have by then |
 //! | `borrow` | holding a relay's rounds inside its turns |
+//! | `sides` | changing sides within a meeting |
 //! | `sleep` | when it needs its radio |
 
 mod borrow;
@@ -14,6 +15,7 @@ mod forecast;
 mod hear;
 mod join;
 mod need;
+mod sides;
 mod sleep;
 mod speak;
 mod unasked;
@@ -100,6 +102,8 @@ pub struct Child {
     acknowledged_until: Instant,
     /// Its last data went without a turn.
     was_bold: bool,
+    /// All that it has in flight [rides](crate::wire::Note::rides), and awaits no answer.
+    has_rider: bool,
     /// It has sent data again unasked. A short entry could be for either frame, so it asks for a long one.
     has_repeated: bool,
     /// How many frames in a row the parent has disowned.
@@ -129,6 +133,8 @@ struct Turn {
     at: Instant,
     bytes: usize,
     is_begun: bool,
+    /// Its call brought data, which it is to acknowledge.
+    is_reply: bool,
     /// The relay has had a chance to hold a round in it, and is to have another.
     is_lent: bool,
     may_lend: bool,
@@ -158,6 +164,7 @@ impl Child {
             emptied_at: Instant::ZERO,
             acknowledged_until: Instant::ZERO,
             was_bold: false,
+            has_rider: false,
             has_repeated: false,
             disowned: 0,
             last_short: None,

@@ -11,7 +11,7 @@ use crate::lane::Lane;
 use crate::meeting::PLACING_BYTES;
 use crate::station::Station;
 use crate::timing::PAUSE;
-use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, KNOCK_BYTES, Need, Note, Rank};
+use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, KNOCK_BYTES, Need, Note, RIDER_BYTES, Rank};
 
 /// A turn whose time is further past, as after a pause, would spoil the next.
 const LATEST: Duration = Duration::from_millis(20);
@@ -24,6 +24,7 @@ pub struct Opening {
     pub bytes: usize,
     /// What the later frames of its turn may be in all.
     later_bytes: usize,
+    is_reply: bool,
     /// When its round ends, if it is in one.
     pub round_ends: Option<Instant>,
 }
@@ -51,7 +52,12 @@ impl Child {
             true => timing.bytes_of_turn(timing.turn(turn.bytes).saturating_sub(timing.airtime(bytes) + PAUSE)),
             false => turn.bytes - bytes,
         };
-        let opening = Opening { bytes, later_bytes, round_ends: Some(turn.round_ends) };
+        let opening = Opening {
+            bytes,
+            later_bytes,
+            is_reply: turn.is_reply && !turn.is_begun,
+            round_ends: Some(turn.round_ends),
+        };
         let (datagram, need) = if self.joining.is_some() {
             self.write_join(opening, station, host)?
         } else {
@@ -69,7 +75,7 @@ impl Child {
 
     /// Unless it `is_bold`, it only knocks.
     pub(super) fn speak_unasked(&mut self, is_bold: bool, station: &mut Station, host: &mut impl Host) -> Option<Said> {
-        let is_settled = self.joining.is_some() || self.meeting.as_ref()?.is_settled();
+        let is_settled = self.joining.is_some() || self.has_rider || self.meeting.as_ref()?.is_settled();
         let repeats = is_bold && !is_settled && self.is_cheap_to_repeat(station);
         if repeats {
             self.meeting.as_mut()?.give_up_flights(station.now);
@@ -80,7 +86,7 @@ impl Child {
         let urgent = self.meeting.as_ref().map_or(0, |it| it.waiting(Lane::Urgent));
         let most = if urgent > 0 && self.terms.books { KNOCK_BYTES + PLACING_BYTES + urgent } else { usize::MAX };
         let bytes = if is_bold { self.frame_bytes(station).min(most) } else { 0 };
-        let opening = Opening { bytes, later_bytes: 0, round_ends: None };
+        let opening = Opening { bytes, later_bytes: 0, is_reply: false, round_ends: None };
         if self.joining.is_some() {
             return self.write_join(opening, station, host);
         }
@@ -128,7 +134,8 @@ impl Child {
         let bytes = (1..=4).rev().map(|quarters| bytes * quarters / 4).find(|bytes| affords(lane, *bytes)).unwrap_or(0);
         let lanes = if affords(Lane::Normal, bytes) { 2 } else { 1 };
         let cut = meeting.cut(bytes.saturating_sub(overhead), &Lane::ALL[..lanes], now);
-        let awaits_answer = cut.is_empty() && meeting.has_flights() || self.has_repeated;
+        let had_flights = meeting.has_flights();
+        let awaits_answer = cut.is_empty() && had_flights || self.has_repeated;
         // A parent knows that a turn has failed, but not that a frame has which it did not ask for.
         let is_repeat = opening.bytes == 0 && self.asking.has_failed();
         let left = Lane::ALL
@@ -151,7 +158,15 @@ impl Child {
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
         let asked = need.filter(|_| is_ready).map_or(0, |need| need.size.bytes());
         let (goes_on, hold) = (goes_on && is_ready, self.hold(opening, sent, asked, station));
-        let note = Note { need, goes_on: goes_on || awaits_answer, is_wary: now < self.wary_until, leaves: false };
+        let rides = opening.is_reply && need.is_none() && !had_flights && sent <= overhead + RIDER_BYTES;
+        self.has_rider = if cut.is_empty() { self.has_rider } else { rides };
+        let note = Note {
+            need,
+            rides: rides && !cut.is_empty(),
+            goes_on: goes_on || awaits_answer,
+            is_wary: now < self.wary_until,
+            leaves: false,
+        };
         let head =
             FrameHead { is_in_turn: opening.round_ends.is_some(), hold, to: self.parents_handle, from: station.handle };
         let frame = self.meeting.as_mut()?.seal(cut, head.marks(), &head.address(), note);

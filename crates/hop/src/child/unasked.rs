@@ -207,7 +207,7 @@ impl Child {
         let is_put_off = self.terms.is_behind && self.promised.is_some() && !self.was_bold;
         let doubt = match self.asking.failed {
             Some(_) => Instant::ZERO,
-            None if meeting.has_flights() && !is_put_off => overdue_at(self.sent_at),
+            None if meeting.has_flights() && !is_put_off && !self.has_rider => overdue_at(self.sent_at),
             None => {
                 let probe_at = self.vigil.probe_at().max(self.sent_at + patience);
                 self.promised.map_or(probe_at, |(from, _)| probe_at.min(overdue_at(from) + BOOKED_WITHIN))

@@ -198,6 +198,11 @@ impl Meeting {
         self.sent - self.acknowledged
     }
 
+    /// The number of its last parcel.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
     pub fn has_flights(&self) -> bool {
         !self.flights.is_empty()
     }
@@ -234,6 +239,14 @@ impl Meeting {
             self.settle(ranges, false, now);
         }
         self.given_up.drain(..self.given_up.len().saturating_sub(MOST_GIVEN_UP));
+    }
+
+    /// The same, for its last parcel alone.
+    pub fn give_up_last(&mut self, now: Instant) {
+        let last = self.flights.pop_if(|(number, _)| *number == self.sent);
+        let earlier = core::mem::replace(&mut self.flights, Vec::from_iter(last));
+        self.give_up_flights(now);
+        self.flights = earlier;
     }
 
     /// What a parcel would spend on placing its bytes, if it took from each of these lanes that has any.
@@ -290,8 +303,13 @@ impl Meeting {
         parcel
     }
 
-    /// `None` unless the parcel is genuine and fresh. After an error the meeting must end.
-    pub fn open(&mut self, parcel: &[u8], address_bytes: usize, now: Instant) -> Option<Result<Opened, Malformed>> {
+    /// Whether [`Self::open`] would take it.
+    pub fn can_open(&self, parcel: &[u8], address_bytes: usize) -> bool {
+        self.unseal(parcel, address_bytes).is_some()
+    }
+
+    /// Its number, the one that it acknowledges, and its body.
+    fn unseal(&self, parcel: &[u8], address_bytes: usize) -> Option<(u64, u64, Vec<u8>)> {
         let (header, sealed) = parcel.split_at_checked(2 + address_bytes)?;
         let (body, tag) = sealed.split_last_chunk()?;
         let number = self.heard + 1 + u64::from(header[0]).wrapping_sub(self.heard + 1) % NUMBERS;
@@ -299,12 +317,19 @@ impl Meeting {
         let is_settled = header[1] & IS_SETTLED != 0;
         let offsets = is_settled.then(|| self.receiving.each_ref().map(ReceiveLane::next_offset));
         let mut body = body.to_vec();
-        self.keys[1].open(0, number, &covered(header, acknowledged, offsets), &mut body, *tag).then(|| {
+        let is_genuine = self.keys[1].open(0, number, &covered(header, acknowledged, offsets), &mut body, *tag);
+        is_genuine.then_some((number, acknowledged, body))
+    }
+
+    /// `None` unless the parcel is genuine and fresh. After an error the meeting must end.
+    pub fn open(&mut self, parcel: &[u8], address_bytes: usize, now: Instant) -> Option<Result<Opened, Malformed>> {
+        self.unseal(parcel, address_bytes).map(|(number, acknowledged, body)| {
+            let is_settled = parcel[1] & IS_SETTLED != 0;
             let skipped = (number - self.heard - 1) as u32;
             self.note_heard(number, is_settled);
             let mut input = Reader::new(&body);
             let flags: u8 = input.get()?;
-            let missed = if header[1] & HAS_MISSED != 0 { u16::from_le_bytes(input.get()?) } else { 0 };
+            let missed = if parcel[1] & HAS_MISSED != 0 { u16::from_le_bytes(input.get()?) } else { 0 };
             self.acknowledge(acknowledged, missed, now);
             let has = HAS_SEGMENT.map(|bit| flags & bit != 0);
             let note = Note::decode(flags, &mut input)?;

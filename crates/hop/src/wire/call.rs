@@ -11,7 +11,8 @@ use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 use super::{CertificateName, Level, ROLES, ShortTag, Size, pack, role_bits, unpack};
 use crate::ditto::Ditto;
 use crate::handshake::Party;
-use crate::timing::Timing;
+use crate::meeting::PARCEL_OVERHEAD;
+use crate::timing::{SYNC, Timing};
 
 /// The usual length of a call that holds nothing.
 pub const PLAIN_CALL_BYTES: usize = 13;
@@ -173,12 +174,19 @@ impl Wire for Terms {
 impl Call {
     /// Each turn with its seat, timed from the call's arrival and with its guard.
     pub fn turns(&self, timing: &Timing) -> impl Iterator<Item = (Seat, Size, Range<Duration>)> {
+        let first = self.entries.iter().find(|entry| entry.turn.is_some());
+        let start = if first.is_some_and(|entry| self.awaits_reply(entry)) { SYNC } else { Duration::ZERO };
         let turns = self.entries.iter().filter_map(|entry| Some((entry.seat, entry.turn?)));
-        turns.scan(Duration::ZERO, move |end, (seat, size)| {
+        turns.scan(start, move |end, (seat, size)| {
             let start = *end;
             *end += timing.turn(size.bytes()) + self.terms.guard();
             Some((seat, size, start..*end))
         })
+    }
+
+    /// Whether an entry's turn is a plain reply to its data. That waits for the child's disk, as a parent's answer does.
+    pub fn awaits_reply(&self, entry: &Entry) -> bool {
+        !self.terms.books && matches!(&entry.answer, Answer::Long(parcel) if parcel.len() > PARCEL_OVERHEAD)
     }
 
     pub fn round(&self, timing: &Timing) -> Duration {

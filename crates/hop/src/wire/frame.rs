@@ -13,6 +13,8 @@ use crate::meeting::PARCEL_OVERHEAD;
 pub const FRAME_OVERHEAD: usize = PARCEL_OVERHEAD + FrameHead::ADDRESS_BYTES;
 /// The longest frame that holds no data, and the usual join that holds no offer.
 pub const KNOCK_BYTES: usize = FRAME_OVERHEAD + 4;
+/// The most data that rides on a reply in either direction. It is enough for a few custody signals.
+pub const RIDER_BYTES: usize = 32;
 const IS_FRAME: u8 = 0x80;
 const IS_IN_TURN: u8 = 0x40;
 /// A booking is told in steps of this. So many take two bytes, and last for over an hour.
@@ -117,6 +119,8 @@ pub struct Note {
     pub need: Option<Need>,
     /// In a turn, another frame follows. Outside one, an earlier frame awaits its acknowledgement.
     pub goes_on: bool,
+    /// Its data *rides* on a reply, and wants no answer. Were it lost, the parent would give the turn again.
+    pub rides: bool,
     /// A wrong short tag has come lately, so it takes only long entries.
     pub is_wary: bool,
     /// The meeting is over.
@@ -126,7 +130,7 @@ pub struct Note {
 impl Note {
     /// They take the low six bits.
     pub(crate) fn flags(self) -> u8 {
-        let is_booking = self.need.is_some_and(|need| !need.after.is_zero());
+        let is_booking = self.need.map_or(self.rides, |need| !need.after.is_zero());
         self.need.map_or(0, |need| 1 + need.rank as u8)
             | pack(2, [is_booking, self.goes_on, self.is_wary, self.need.map_or(self.leaves, |need| need.is_lent)])
     }
@@ -141,7 +145,7 @@ impl Note {
     }
 
     pub(crate) fn decode(flags: u8, input: &mut Reader) -> Result<Self, Malformed> {
-        // A child that leaves needs no turn, so one bit serves for both.
+        // A child that leaves needs no turn, nor does one whose data rides, so two bits serve twice.
         let [is_booking, goes_on, is_wary, last] = unpack(2, flags);
         let need = usize::from(flags & 3).checked_sub(1).map(|rank| {
             let (size, steps) = (input.get()?, if is_booking { input.get()? } else { 0 });
@@ -152,6 +156,7 @@ impl Note {
                 is_lent: last,
             })
         });
-        Ok(Self { leaves: last && need.is_none(), need: need.transpose()?, goes_on, is_wary })
+        let [rides, leaves] = [is_booking, last].map(|bit| bit && need.is_none());
+        Ok(Self { rides, leaves, need: need.transpose()?, goes_on, is_wary })
     }
 }

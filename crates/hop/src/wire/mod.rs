@@ -15,7 +15,7 @@ mod tests;
 
 pub use call::{Answer, Beacon, Brief, CUT_OFF, Call, Depth, Entry, FAR_SEATS, PLAIN_CALL_BYTES, Seat, Terms, Welcome};
 use embermesh_bundle::Role;
-pub use frame::{FRAME_OVERHEAD, FrameHead, KNOCK_BYTES, Need, Note, Rank, Size};
+pub use frame::{FRAME_OVERHEAD, FrameHead, KNOCK_BYTES, Need, Note, RIDER_BYTES, Rank, Size};
 pub use join::{CERTIFICATE_BYTES, CertificateName, JOIN_BYTES, Join, certificate_name};
 pub use level::Level;
 

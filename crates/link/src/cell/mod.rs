@@ -9,6 +9,7 @@
 //! | `neighbours` | who is heard, whom to join, prices and liveness |
 //! | `hush` | leaving the channel to a carrier that is passing |
 //! | `receive`, `transmit` | one datagram in, and the choice of the next out |
+//! | `sides` | which end of a meeting is the parent |
 //! | `sleep` | keeping to sleepers' hours |
 //! | `casts` | making room for groups' files |
 //! | `engine` | the calls that [`Link`](crate::Link) makes |
@@ -19,6 +20,7 @@ mod hush;
 mod neighbours;
 mod parent;
 mod receive;
+mod sides;
 mod sleep;
 mod transmit;
 

@@ -36,7 +36,7 @@ impl Cell {
     }
 
     fn hear_frame(&mut self, head: FrameHead, frame: &[u8]) {
-        let is_for_me = head.to == self.station.handle;
+        let is_for_me = head.to == self.station.handle && self.follow_sides(head, frame).is_some();
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
             self.speaker = self.sleepers.with_handle(head.from);
@@ -71,7 +71,7 @@ impl Cell {
             self.station.rival_heard_at = Some(now);
         }
         if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) && !self.is_above(to) {
-            self.station.floor.reserve(now, self.station.end_of(hold));
+            self.station.floor.yield_until(now, self.station.end_of(hold));
         }
     }
 
@@ -163,7 +163,7 @@ impl Cell {
     fn keep_out_of_round(&mut self, call: &Call) {
         let (now, timing) = (self.station.now, self.station.timing);
         let ends_at = now + call.round(&timing);
-        self.station.floor.reserve(now, ends_at);
+        self.station.floor.yield_until(now, ends_at);
         let (caller, gap) = (self.station.handle_of(call.from.node), call.terms.gap.get());
         let is_expected =
             self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;

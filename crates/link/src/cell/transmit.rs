@@ -60,6 +60,7 @@ impl Cell {
         self.follow_distance(source.distance(), duty);
         self.review_joins(source);
         self.keep_hours();
+        self.change_sides();
         self.follow_hush();
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at.min(self.hush.deadline()));
         if self.station.floor.load(now) > BORROWS_ABOVE {

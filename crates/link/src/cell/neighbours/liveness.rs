@@ -53,7 +53,8 @@ impl Cell {
             let crowded = frame * CARRIERS_SILENCE * (1 + self.meetings.len() as u32 / FEW);
             silence = silence.min(crowded.max(LEAST_SILENCE).max((self.station.now - met.opened_at) / 4));
         } else if neighbour.role.is_carrier() {
-            silence = silence.max(LEAST_CARRIERS_SILENCE);
+            // A sleeper misses most of its beacons.
+            silence = silence.max(LEAST_CARRIERS_SILENCE) + self.own_period();
         } else {
             silence = silence.max(frame * LEAST_FIXED_SILENCE);
         }

@@ -7,7 +7,9 @@ use embermesh_hop::child::Step;
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{LAG, PAUSE, SYNC, steps_in};
-use embermesh_hop::wire::{Answer, Beacon, Call, Depth, FAR_SEATS, Level, PLAIN_CALL_BYTES, Rank, Seat, Terms};
+use embermesh_hop::wire::{
+    Answer, Beacon, Call, Depth, FAR_SEATS, FRAME_OVERHEAD, Level, PLAIN_CALL_BYTES, RIDER_BYTES, Rank, Seat, Terms,
+};
 
 use super::due::LEAST_CALL_BYTES;
 use super::pace::{CROWD, Pace};
@@ -129,7 +131,7 @@ impl Parent {
             call_bytes: call_bytes.unwrap_or(0),
             round: self.pace.longest_round(is_urgent, pause, guard, &timing),
             guard,
-            acknowledging_turn: ACKNOWLEDGING_TURN,
+            acknowledging_turn: if books { ACKNOWLEDGING_TURN } else { FRAME_OVERHEAD + RIDER_BYTES },
             byte: None,
             tail: Duration::ZERO,
         };

@@ -191,7 +191,7 @@ impl Member {
                 let Pending { agreement, certificate, made_at, .. } = pending.take()?;
                 let former = self.met.filter(|(at, _)| now < *at + SHORT_LIVED);
                 self.met = Some((now, former.map_or(0, |(_, repeats)| repeats.saturating_add(1))));
-                (self.meeting, self.owed) = (Some(Box::new(agreement.meeting)), None);
+                (self.meeting, self.owed, self.taken_over_at) = (Some(Box::new(agreement.meeting)), None, None);
                 begins = Some((certificate, agreement.dialect, made_at));
                 opened
             }
@@ -254,6 +254,7 @@ impl Member {
             given.is_heard = true;
         }
         let reply = match self.owed.map(|owed| owed.reply) {
+            None if note.rides => return,
             // A turn that it has been given, and that this frame has crossed, may bring more.
             _ if opened.has_data && !note.goes_on && is_in_turn == self.given.is_some() => Reply::Short,
             _ if opened.has_data || note.goes_on => Reply::Long,

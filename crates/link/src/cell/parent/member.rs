@@ -64,6 +64,8 @@ pub struct Member {
     pub vigil: Vigil,
     /// When its last meeting began, and how many came just before that.
     pub met: Option<(Instant, u8)>,
+    /// The number of the last parcel that this node sent as the child, if their meeting began the other way round.
+    pub taken_over_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -153,6 +155,7 @@ impl Member {
             last_name: ShortTag::default(),
             vigil: Vigil::new(station.now),
             met: None,
+            taken_over_at: None,
         }
     }
 
@@ -168,7 +171,7 @@ impl Member {
     }
 
     pub fn unseat(&mut self) {
-        self.called_at = NEVER;
+        (self.called_at, self.taken_over_at) = (NEVER, None);
         (self.meeting, self.joining, self.owed, self.asked, self.given) = (None, None, None, None, None);
     }
 
@@ -290,6 +293,7 @@ impl Member {
             let is_ditto = self.short_answer().is_some() && claim.data_bytes == repeats;
             claim.data_bytes -= if repeats > FEW_SIGNALS && repeats < claim.data_bytes { repeats } else { 0 };
             (claim.entry_bytes, claim.data_entry_bytes) = (entry_bytes + answer, long - answer);
+            claim.entry_bytes += if self.lacks_seat() { WELCOME_BYTES + 2 + self.node.to_bytes().len() } else { 0 };
             // Short datagrams pass where long ones are lost, so one that is failing is only polled.
             let is_failing = self.vigil.failures > EAGER_TRIES;
             claim.data_bytes = if is_ditto || is_failing { 0 } else { claim.data_bytes };
@@ -351,7 +355,8 @@ impl Member {
             let answer = joining.pending.as_ref().filter(|_| grant.turn.is_some()).map(|it| it.answer.clone());
             Welcome { node: self.node, seat, knows: joining.knows, answer: answer.unwrap_or_default() }
         });
-        (Entry { seat, answer, turn: grant.turn }, welcome)
+        let seating = self.lacks_seat().then(|| Welcome { node: self.node, seat, knows: 0, answer: Vec::new() });
+        (Entry { seat, answer, turn: grant.turn }, welcome.or(seating))
     }
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
@@ -370,7 +375,8 @@ impl Member {
         // A call with data is likelier to have been lost than its short acknowledgement. A short entry is simply repeated.
         let is_resent = self.vigil.failures <= EAGER_TRIES && self.last_short.is_none();
         if let Some(meeting) = self.meeting.as_mut().filter(|meeting| is_resent && meeting.has_flights()) {
-            meeting.give_up_flights(station.now);
+            // A tail that went before it may well have come, and the next frame will say.
+            given.was_answered.then(|| meeting.give_up_last(station.now));
             self.may_have_crossed = true;
         }
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
@@ -424,7 +430,7 @@ impl Member {
 
     /// What the answer that it is owed says, if that can be short.
     fn short_answer(&self) -> Option<Brief> {
-        self.owed.filter(|owed| owed.reply == Reply::Short && !self.is_wary)?;
+        self.owed.filter(|owed| owed.reply == Reply::Short && !self.is_wary && !self.lacks_seat())?;
         let meeting = self.sound_meeting()?;
         self.last_short.map(|(_, brief)| brief).or_else(|| meeting.fits_short_entry(!self.may_have_crossed))
     }

@@ -10,6 +10,7 @@
 //! | `roll` | asking all for their alerts |
 //! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
+//! | `sides` | changing sides within a meeting |
 //! | `backlog`, `tail` | bursts of frames, and of calls that hold only data |
 
 mod backlog;
@@ -21,6 +22,7 @@ mod member;
 mod pace;
 mod roll;
 mod schedule;
+mod sides;
 mod tail;
 mod thrift;
 

@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 use embermesh_hop::timing::{Timing, steps_in};
-use embermesh_hop::wire::{KNOCK_BYTES, Rank, Size};
+use embermesh_hop::wire::{KNOCK_BYTES, RIDER_BYTES, Rank, Size};
 
 /// An only copy goes ahead of what has waited up to this much longer. So a sensor's own backlog starves no relay.
 const HEAD_START: Duration = Duration::from_secs(10);
 /// What goes down a normal lane is mostly receipts, which can wait, and come in waves. It yields to newer readings.
 const DATA_YIELDS: Duration = Duration::from_secs(40);
-/// Data rides on an answer ahead of others' turns if it is no longer than this, since the signals behind it would
-/// otherwise pile up. A longer record is not cut below the second.
-const RIDER_BYTES: usize = 32;
+/// A record is not cut below this.
 pub const LEAST_PART: usize = 48;
 /// A task has a signature.
 const LEAST_TASK_BYTES: usize = 100;

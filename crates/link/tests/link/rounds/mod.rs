@@ -5,6 +5,7 @@ mod crowds;
 mod pairs;
 mod security;
 mod shared;
+mod sides;
 
 use std::time::Duration;
 
