@@ -9,10 +9,11 @@ use embermesh_bundle::{Instant, Role};
 
 use super::{Child, Host, Step};
 use crate::floor::Ticket;
+use crate::handshake::HANDSHAKE_BYTES;
 use crate::lane::Lane;
 use crate::station::{Station, URGENT_WITHIN};
-use crate::timing::{NEVER, SYNC, steps_in};
-use crate::wire::{Call, KNOCK_BYTES, Rank, Terms};
+use crate::timing::{NEVER, SYNC, Timing, steps_in};
+use crate::wire::{Call, JOIN_BYTES, KNOCK_BYTES, Rank, Terms};
 
 /// A record waits this long for a turn that is booked, rather than ask for another.
 const BOOKED_WITHIN: Duration = Duration::from_secs(8);
@@ -27,6 +28,7 @@ const WIDEST_FOR_A_JOIN: u32 = 2048;
 /// A window below this is tripled at each failure, and any other is doubled.
 const NARROW: u32 = 16;
 const MOST_REPEATS: u8 = 3;
+const MOST_RAISES: u8 = 3;
 /// A parent that announces such a wait is holding readings back, and is sent none unasked.
 pub const HELD_FROM: Duration = Duration::from_secs(3);
 /// A relay may gather its claims for a minute, but asks for a turn at once for an urgent one. That is answered within the first
@@ -80,19 +82,7 @@ impl Child {
             self.fail(station);
         }
 
-        // A knock is of no use until it can pay for the frame too.
-        let waiting = |lane| {
-            self.meeting
-                .as_ref()
-                .filter(|_| self.joining.is_none() && !self.asking.has_failed())
-                .map_or(0, |it| it.waiting(lane))
-        };
-        let affords_at = |rank: Rank| {
-            let frame = Some(waiting(rank.lane()))
-                .filter(|bytes| *bytes > 0)
-                .map(|bytes| timing.airtime(2 * KNOCK_BYTES + bytes));
-            host.affords_at(rank.lane(), (timing.airtime(KNOCK_BYTES) + frame.unwrap_or_default()).min(timing.frame()))
-        };
+        let affords_at = |rank: Rank| host.affords_at(rank.lane(), self.stake(rank, &timing));
         let listens_at = |rank: Rank| self.vigil.listens_at[rank.lane() as usize].max(now);
         // A hub's gaps are for its children alone, and its calls drain the mesh.
         let is_at_relay = self.parents_role == Role::Sensor;
@@ -123,6 +113,20 @@ impl Child {
         self.asking.asked = Some((now + timing.airtime(datagram.len()) + timing.guard(), need));
         is_at_relay.then(|| station.rest_after(timing.airtime(datagram.len())));
         Step::Sent(datagram)
+    }
+
+    /// The airtime that it must have in hand for a try. A knock is of no use until it can pay for what follows too. Each
+    /// failure raises that, so a parent that cannot answer gets only what other work leaves over.
+    fn stake(&self, rank: Rank, timing: &Timing) -> Duration {
+        let lanes = &Lane::ALL[..=rank.lane() as usize];
+        let meeting = self.meeting.as_ref().filter(|_| self.joining.is_none());
+        let follows = match meeting.map(|it| lanes.iter().map(|lane| it.waiting(*lane)).sum::<usize>()) {
+            Some(0) => Duration::ZERO,
+            Some(bytes) => timing.airtime(2 * KNOCK_BYTES + bytes),
+            None => 2 * timing.airtime(JOIN_BYTES + HANDSHAKE_BYTES),
+        };
+        let raised = timing.frame() * u32::from(self.vigil.failures.saturating_sub(1).min(MOST_RAISES)) / 2;
+        (timing.airtime(KNOCK_BYTES) + follows).min(timing.frame()) + raised
     }
 
     /// Whether its next try is to carry data. A knock is cheaper to lose, but needs a turn after it.

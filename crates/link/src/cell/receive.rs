@@ -15,6 +15,8 @@ use crate::{Event, Lane};
 
 /// In thousandths of the time. Cells that cannot all hear each other lose most of what they send beyond this load.
 const FULL: u32 = 600;
+/// A hub that answers a beacon allows for so many others that it cannot hear.
+const HIDDEN_HUBS: u32 = 3;
 
 impl Cell {
     /// Takes any bytes at all.
@@ -196,7 +198,7 @@ impl Cell {
     }
 
     pub(super) fn answer_with_beacon(&mut self) {
-        let crowd = if self.station.role == Role::Sensor { self.crowd() } else { 0 };
+        let crowd = if self.station.role == Role::Sensor { self.crowd() } else { HIDDEN_HUBS };
         self.beacons.answer(crowd, &mut self.station);
     }
 
