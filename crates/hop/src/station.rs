@@ -137,6 +137,13 @@ impl Station {
         }
     }
 
+    /// It begins nothing with another sensor for so long.
+    pub fn give_way(&mut self, time: Duration) {
+        if self.role == Role::Sensor {
+            self.rested_at = self.rested_at.max(self.now + time);
+        }
+    }
+
     /// When it may next begin something for a lane in open time.
     pub fn rested_at(&self, lane: Lane) -> Instant {
         let credit = if lane == Lane::Urgent { URGENT_CREDIT } else { Duration::ZERO };

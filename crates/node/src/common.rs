@@ -261,7 +261,15 @@ impl Common {
     pub fn traits(&self) -> Traits {
         let (timekeeping, saves_power) = (self.clock.timekeeping(), self.saves_power);
         let (keeps_logs, island_size) = (self.keeps_logs(), 1 + self.router.island().take(126).count() as u8);
-        Traits { timekeeping, marks_paid_routes: true, saves_power, keeps_logs, island_size, ..Traits::default() }
+        Traits {
+            timekeeping,
+            waits_long: true,
+            marks_paid_routes: true,
+            saves_power,
+            keeps_logs,
+            island_size,
+            ..Traits::default()
+        }
     }
 }
 

@@ -60,6 +60,8 @@ pub(crate) struct Gradient {
     /// Neighbours that wait for a newer serial, and which.
     pub refresh_owed: SmallVec<[(NodeId, Serial); 2]>,
     pub changed_at: Instant,
+    /// Its next hop is met in rounds, where a faint link wastes the air of all who hear it, however long the route is.
+    pub is_in_rounds: bool,
     /// The neighbours that were downhill when that was last worked out, the best first.
     pub downhill: SmallVec<[NodeId; 4]>,
     /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
@@ -80,6 +82,7 @@ impl Gradient {
             exported: false,
             refresh_owed: SmallVec::new(),
             changed_at: now,
+            is_in_rounds: false,
             downhill: SmallVec::new(),
             best_advertised: None,
             best_since: None,
@@ -106,7 +109,8 @@ impl Gradient {
         let present = self.selected.map(|selected| selected.via);
         let handicapped = |one: &&Candidate| {
             let (terms, price) = (cost::terms(one.distance().cost), u64::from(cost::price(one.distance().cost)));
-            (terms, if Some(one.via) == present { price * 9 } else { price * 10 }, one.via)
+            let margin = if self.is_in_rounds { u64::from(cost::price(one.link_cost)).min(price) } else { price };
+            (terms, if Some(one.via) == present { price * 10 - margin } else { price * 10 }, one.via)
         };
         self.selected = self.feasible().min_by_key(handicapped).copied();
         let may_mend = self.selected.is_none() && self.starved().is_some();
@@ -162,7 +166,9 @@ impl Gradient {
         let cheapest = self.candidates.iter().min_by_key(|one| (one.distance().cost, one.via))?;
         let much_better = |selected: Candidate| {
             let (new, old) = (cheapest.distance().cost, selected.distance().cost);
+            let is_faint = self.is_in_rounds && cost::price(selected.link_cost) / 2 > cost::price(cheapest.link_cost);
             (cost::terms(new), cost::price(new) / 2) < (cost::terms(old), cost::price(old) / 3)
+                || is_faint && cost::sum(new, cheapest.link_cost / 2) < old
         };
         let needed = self.best_advertised?.serial.next();
         let locked = self.feasible().all(|one| one.via != cheapest.via);

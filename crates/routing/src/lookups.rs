@@ -145,6 +145,10 @@ impl Lookups {
         self.pending.range(every_root(destination)).any(|(_, pending)| !pending.is_answered)
     }
 
+    pub fn was_heard(&self, destination: NodeId) -> bool {
+        self.pending.range(every_root(destination)).next().is_some()
+    }
+
     /// Those who wait for a route to `destination`.
     pub fn askers(&self, destination: NodeId) -> Peers {
         let waiting = self.pending.range(every_root(destination)).filter(|(_, pending)| !pending.is_answered);

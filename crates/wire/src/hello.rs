@@ -25,6 +25,8 @@ pub struct Traits {
     pub timekeeping: Timekeeping,
     /// The sender marks the routes that cross a metered link. Release 0.5.0 only raises their price.
     pub marks_paid_routes: bool,
+    /// The sender takes runs with more than the [usual](crate::Patience::USUAL) patience.
+    pub waits_long: bool,
     /// The sender would rather not relay or mirror.
     pub saves_power: bool,
     /// What the sender's radio may not carry in this meeting, in either direction.
@@ -38,6 +40,7 @@ pub struct Traits {
 impl Traits {
     pub fn to_byte(self) -> u8 {
         1 | (self.timekeeping as u8) << 1
+            | u8::from(self.waits_long) << 3
             | u8::from(self.marks_paid_routes) << 4
             | u8::from(self.saves_power) << 5
             | (self.bar as u8) << 6
@@ -56,10 +59,11 @@ impl Traits {
             2 => Timekeeping::Lost,
             _ => Timekeeping::WhileOn,
         };
-        let [marks_paid_routes, saves_power] = [4, 5].map(|bit| bits >> bit & 1 != 0);
+        let [waits_long, marks_paid_routes, saves_power] = [3, 4, 5].map(|bit| bits >> bit & 1 != 0);
         let (keeps_logs, island_size) = rest.get(1).map_or((false, 0), |bits| (bits & 1 != 0, bits >> 1));
         Some(Self {
             timekeeping,
+            waits_long,
             marks_paid_routes,
             saves_power,
             bar: Bar::from_bits(bits >> 6),

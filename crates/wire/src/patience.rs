@@ -16,8 +16,10 @@ pub struct Patience(u8);
 
 impl Patience {
     pub const NONE: Self = Self(0);
-    /// 640 s.
-    pub const LONGEST: Self = Self(7);
+    /// 5,120 s.
+    pub const LONGEST: Self = Self(10);
+    /// 640 s. Release 0.6.0 takes no more.
+    pub const USUAL: Self = Self(7);
 
     /// The longest that is no more than `span`.
     pub fn within(span: Duration) -> Self {

@@ -32,7 +32,7 @@ use self::unasked::Asking;
 pub use self::unasked::HELD_FROM;
 use crate::handshake::{Dialect, Known, Offer, Party};
 use crate::lane::Lane;
-use crate::meeting::Meeting;
+use crate::meeting::{Meeting, Trial};
 use crate::station::Station;
 use crate::vigil::Vigil;
 use crate::wire::{CertificateName, Handle, Rank, Seat, ShortTag, Terms};
@@ -202,6 +202,11 @@ impl Child {
         } else {
             self.acknowledged_until
         }
+    }
+
+    /// See [`Meeting::take_trials`].
+    pub fn take_trials(&mut self) -> Vec<Trial> {
+        self.meeting.as_mut().map(|meeting| meeting.take_trials()).unwrap_or_default()
     }
 
     /// The bytes of the normal lane that wait for a turn.

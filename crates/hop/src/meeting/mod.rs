@@ -33,6 +33,7 @@ const OFFSET_BYTES: usize = 2;
 /// A lane runs no further ahead of its oldest missing byte, which is well within what an offset can say.
 const WINDOW: u64 = 8192;
 const TASK_BYTES: u64 = 128;
+const MOST_TRIALS: usize = 4;
 const NUMBERS: u64 = 64;
 const MOST_GIVEN_UP: usize = 4;
 /// In the second byte.
@@ -70,6 +71,14 @@ pub struct Meeting {
     acknowledged: u64,
     signals: Signals,
     length: Length,
+    trials: Vec<Trial>,
+}
+
+/// What has become of a parcel with so many lane bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Trial {
+    pub bytes: usize,
+    pub has_arrived: bool,
 }
 
 /// The bytes that the next parcel will hold. It must be sealed next.
@@ -118,6 +127,7 @@ impl Meeting {
             acknowledged: 0,
             signals: Signals::default(),
             length: Length::default(),
+            trials: Vec::new(),
         }
     }
 
@@ -220,6 +230,11 @@ impl Meeting {
     /// The longest datagram that may hold its parcels, while longer ones are being lost.
     pub fn frame_limit(&self) -> Option<usize> {
         self.length.limit()
+    }
+
+    /// The first few since this was last called.
+    pub fn take_trials(&mut self) -> Vec<Trial> {
+        core::mem::take(&mut self.trials)
     }
 
     /// The peer is known to have given up on the parcels that were missed.
@@ -405,7 +420,9 @@ impl Meeting {
     }
 
     fn settle(&mut self, ranges: Ranges, has_arrived: bool, now: Instant) {
-        self.length.settle(ranges.iter().map(|range| range.clone().count()).sum(), has_arrived);
+        let bytes = ranges.iter().map(|range| range.clone().count()).sum();
+        self.length.settle(bytes, has_arrived);
+        self.trials.extend((self.trials.len() < MOST_TRIALS).then_some(Trial { bytes, has_arrived }));
         for (lane, range) in Lane::ALL.into_iter().zip(ranges).filter(|(_, range)| !range.is_empty()) {
             if has_arrived {
                 self.sending[lane as usize].acknowledge(range);

@@ -60,6 +60,8 @@ pub struct Terms {
     pub is_behind: bool,
     /// It is giving each child a turn in which to tell of an alert, so none need knock.
     pub calls_roll: bool,
+    /// It is a relay whose duty cycle has run low, so those who have another way should take that.
+    pub is_overworked: bool,
     /// The milliseconds that follow each turn.
     pub guard: Level,
     /// The open slots between this round and the next call, or 0 if none is planned.
@@ -159,15 +161,19 @@ impl Wire for Terms {
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend([self.crowd.with_flag(self.books), self.pace.with_flag(self.is_behind)]);
         let has_tail = self.tail.get() > 0;
-        (self.wait.with_flag(self.calls_roll), (self.guard, self.gap.with_flag(has_tail))).encode(out);
+        (
+            self.wait.with_flag(self.calls_roll),
+            (self.guard.with_flag(self.is_overworked), self.gap.with_flag(has_tail)),
+        )
+            .encode(out);
         has_tail.then(|| self.tail.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let [(crowd, books), (pace, is_behind), (wait, calls_roll), (guard, _), (gap, has_tail)] =
+        let [(crowd, books), (pace, is_behind), (wait, calls_roll), (guard, is_overworked), (gap, has_tail)] =
             input.get::<[u8; Self::BYTES]>()?.map(Level::and_flag);
         let tail = optional(has_tail, input)?.unwrap_or_default();
-        Ok(Self { crowd, books, pace, wait, is_behind, calls_roll, guard, gap, tail })
+        Ok(Self { crowd, books, pace, wait, is_behind, calls_roll, is_overworked, guard, gap, tail })
     }
 }
 

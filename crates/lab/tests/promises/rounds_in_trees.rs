@@ -77,9 +77,7 @@ fn a_grid_of_fifty_recovers_from_its_cold_start() {
     assert_grid_recovers_from_its_cold_start(50);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "some have not arrived")]
 fn a_grid_of_sixty_recovers_from_its_cold_start() {
     assert_grid_recovers_from_its_cold_start(60);
 }

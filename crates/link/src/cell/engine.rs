@@ -171,7 +171,12 @@ impl ModemEngine for Cell {
     fn heard_since(&self, peer: NodeId) -> Option<Instant> {
         let neighbour = self.neighbours.all.get(&peer)?;
         let is_resident = [self.station.role, neighbour.role] == [Role::Sensor; 2] && self.crowd() > FEW;
-        Some(if is_resident { Instant::ZERO } else { neighbour.heard_since })
+        let since = if neighbour.role == Role::Sensor && !self.station.role.is_carrier() {
+            neighbour.arrived_at.min(neighbour.heard_since)
+        } else {
+            neighbour.heard_since
+        };
+        Some(if is_resident { Instant::ZERO } else { since })
     }
 
     fn take_for_resident(&mut self, peer: NodeId) {

@@ -39,7 +39,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::hush::Hush;
 use self::neighbours::Neighbours;
-use self::neighbours::beacons::{Beacons, SETTLED_PAUSE};
+use self::neighbours::beacons::{Beacons, SETTLED_PAUSE, cut_off_pause};
 use self::neighbours::price::clean_cost;
 use self::parent::Parent;
 use self::sleep::Sleepers;
@@ -113,7 +113,7 @@ impl Cell {
         let timing = Timing { empty, byte, frame_bytes: channel.frame_bytes, jitter, lag: LAG };
         let role = identity.credentials.certificate().role;
         let mut station = Station::new(identity.own(dice), role, timing, now);
-        Self {
+        let mut cell = Self {
             radio,
             spec,
             channel,
@@ -140,7 +140,16 @@ impl Cell {
             turned_away: None,
             speaker: None,
             events: VecDeque::new(),
-        }
+        };
+        cell.expect_neighbours();
+        cell
+    }
+
+    /// See [`Neighbours::all_heard_by`].
+    fn expect_neighbours(&mut self) {
+        let frame = self.station.timing.frame();
+        self.neighbours.all_heard_by =
+            self.station.now + 3 * cut_off_pause(&self.station) + self.channel.time_to_earn(4 * frame);
     }
 
     /// Tells the caller of a meeting that has begun on one side, and that any former one is over.
@@ -177,7 +186,7 @@ impl Cell {
     }
 
     fn cost_to(&self, peer: NodeId) -> u32 {
-        let hops = self.neighbours.all.get(&peer).map_or(1, |neighbour| neighbour.reception.hops());
+        let hops = self.neighbours.all.get(&peer).map_or(1, |neighbour| neighbour.hops());
         clean_cost(&self.station.timing).saturating_mul(hops.into())
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use embermesh_bundle::{NodeId, Role, Wire};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::{self, Child};
 use embermesh_hop::wire::{CUT_OFF, Call, FrameHead, Handle, Hold, JOIN, Join};
 use embermesh_trust::Certificate;
@@ -17,6 +17,9 @@ use crate::{Event, Lane};
 const FULL: u32 = 600;
 /// A hub that answers a beacon allows for so many others that it cannot hear.
 const HIDDEN_HUBS: u32 = 3;
+/// While a hub is being joined, the sensors around it leave it the air for so many frames after each step. Those who cannot hear
+/// it would drown its calls, and with them the routes that they are waiting for.
+const JOINS_STEP: u32 = 14;
 
 impl Cell {
     /// Takes any bytes at all.
@@ -94,6 +97,9 @@ impl Cell {
             }
             join.is_in_turn.then(|| self.neighbours.hear_turn(to, &self.station));
             self.overhear(to, join.hold);
+            if self.neighbours.sought == Some((to, now)) && now < self.neighbours.expects_route_until {
+                self.station.give_way(self.station.timing.frame() * JOINS_STEP);
+            }
             // A join takes several steps, each of which needs a gap.
             self.station.backlog_heard_at = Some(now);
             return None;
@@ -118,12 +124,19 @@ impl Cell {
         let has_restarted = self.neighbours.all.get(&node).is_some_and(|it| it.party != call.from);
         self.neighbours.admit(me, (call.from, call.role), from, self.assumed_interval(), now)?;
         self.neighbours.hear_call(call, bytes, &self.station).then_some(())?;
+        if call.depth != CUT_OFF && self.depth != CUT_OFF {
+            // Those who have routes seldom beacon, so they can be long in hearing each other.
+            self.neighbours.all.entry(node).and_modify(|it| it.arrived_at = Instant::ZERO);
+        }
         self.speaker = Some(node);
         call.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
         if !self.is_above(self.station.handle_of(node)) {
             self.keep_out_of_round(call);
         }
         self.station.hear_round(call.round(&self.station.timing));
+        if matches!(call.role, Role::Post | Role::Truck) && call.welcomes.len() > 1 {
+            self.station.give_way(self.station.timing.frame() * JOINS_STEP);
+        }
         // Lent rounds cannot give way. Any other parent that takes bookings says when its next call will come.
         let is_lent = call.terms.books && call.terms.gap.get() == 0 && call.entries.iter().any(|it| it.turn.is_some());
         let is_full = self.neighbours.all.len() > FEW as usize && self.station.floor.load(now) > FULL;
@@ -138,7 +151,6 @@ impl Cell {
             self.parent.invite(node, certificate.as_deref(), &self.station);
         }
         call.beacon.is_some().then(|| self.hear_beacon(call));
-        self.follow_price(node);
         self.heed_carrier(call);
         let is_invited = call.welcomes.iter().any(|welcome| welcome.node == me.node && welcome.answer.is_empty());
         if is_invited && !self.children.contains_key(&node) {
@@ -149,7 +161,9 @@ impl Cell {
                 self.children.insert(node, Child::new(&self.station, call.from, call.role, call.terms));
             }
         }
-        for event in self.children.get_mut(&node)?.handle_call(call, bytes, &mut self.station) {
+        let events = self.children.get_mut(&node).map(|child| child.handle_call(call, bytes, &mut self.station));
+        self.follow_price(node);
+        for event in events? {
             match event {
                 child::Event::Up { certificate, dialect } => {
                     self.parent.unseat(node);
@@ -203,8 +217,13 @@ impl Cell {
     }
 
     fn follow_price(&mut self, peer: NodeId) {
+        if let Some((child, neighbour)) = self.children.get_mut(&peer).zip(self.neighbours.all.get_mut(&peer)) {
+            let load = self.station.floor.load(self.station.now);
+            child.take_trials().into_iter().for_each(|trial| neighbour.reception.count_trial(trial, load));
+        }
         let cost = self.cost_to(peer);
         if let Some(met) = self.meetings.get_mut(&peer).filter(|met| met.cost != cost) {
+            tracing::debug!(%peer, cost, "price");
             met.cost = cost;
             self.events.push_back(Event::Cost { peer, cost });
             self.neighbours.has_changed = true;

@@ -58,7 +58,7 @@ impl Cell {
     /// Returns a datagram, or else sets the deadline.
     pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
         self.follow_distance(source.distance(), duty);
-        self.review_joins(source);
+        self.review_joins(duty, source);
         self.keep_hours();
         self.change_sides();
         self.follow_hush();
@@ -84,7 +84,9 @@ impl Cell {
             let host = &mut Around { parent, source, duty, neighbours: &self.neighbours, identity: &self.identity };
             match child.poll(&mut self.station, host) {
                 Step::Sent(datagram) => {
-                    self.neighbours.is_nearer(parent, self.depth).then(|| self.parent.handle_passed_on(datagram.len()));
+                    if self.neighbours.is_nearer(parent, self.depth) {
+                        self.parent.handle_passed_on(datagram.len(), &self.station);
+                    }
                     return Some(datagram);
                 }
                 Step::WaitUntil(at) => deadline = deadline.min(at),
@@ -228,7 +230,12 @@ impl Cell {
         if depth == CUT_OFF && former != CUT_OFF {
             self.neighbours.doubt_routes(former, &self.station);
         }
+        if depth != CUT_OFF && depth > former.saturating_add(1) {
+            // Those who have a better route will answer.
+            self.beacons.answer(self.crowd(), &mut self.station);
+        }
         if (depth == CUT_OFF) != (former == CUT_OFF) {
+            self.expect_neighbours();
             match self.crowd() {
                 crowd if crowd > FEW && depth != CUT_OFF && self.station.role == Role::Sensor => {
                     self.beacons.settle(depth, crowd, duty, &mut self.station);

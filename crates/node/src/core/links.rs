@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Reader, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound};
-use embermesh_routing::Gossip;
+use embermesh_routing::{Gossip, Way};
 use embermesh_wire::object::Cast;
 use embermesh_wire::{Hello, Record, Traits};
 
@@ -207,7 +207,10 @@ impl Outbound for Core {
     }
 
     fn is_talk(&self, record: &[u8]) -> bool {
+        // A trail that no lookup waits for is only left by the readings that follow it.
+        let is_idle = |way: &Way| !self.common.router.was_sought(way.destination);
         Record::is_talk(record)
+            || matches!(Record::from_bytes(record), Ok(Record::Gossip(Gossip::Trails(ways))) if ways.iter().all(is_idle))
     }
 
     fn is_awaited_by(&mut self, peer: NodeId) -> bool {

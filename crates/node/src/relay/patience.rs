@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Seq};
-use embermesh_link::Engine;
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
 
@@ -14,8 +13,10 @@ use crate::flow::Holdings;
 
 /// A flow that brings nothing for this long may have stopped, and then waiting gathers nothing more.
 pub(super) const IDLE_AFTER: Duration = Duration::from_secs(130);
-/// Under rounds, a flow whose pieces have been further apart than half of that gets twice their period, up to this.
-const LONGEST_IDLE: Duration = Duration::from_secs(400);
+/// A source that sends seldom has more patience, and is given one part in this many of that if it is longer.
+const IDLE_PARTS: u32 = 5;
+/// Pieces that come within this time are one batch.
+const BATCH: Duration = Duration::from_secs(5);
 
 /// When a holder expects the next receipt of a flow, or its destination owes one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,8 +29,8 @@ pub struct NextReceipt {
     /// When the latest piece came, and its number.
     active_at: Instant,
     latest: Option<Seq>,
-    /// The last two lulls between pieces, in seconds.
-    lulls_s: [u16; 2],
+    /// The usual lull between pieces, in seconds.
+    period_s: u16,
     has_had_word: bool,
     /// A stalled post has told the source that this piece waits unread.
     pub(super) told_unread: Option<Seq>,
@@ -68,29 +69,34 @@ impl NextReceipt {
         Some((since + Duration::from_millis(period_ms - past_ms)).min(self.idle_at()))
     }
 
-    pub(super) fn handle_pieces(&mut self, patience: Patience, engine: Engine, now: Instant) {
-        self.handle_activity(engine, now);
+    pub(super) fn handle_pieces(&mut self, patience: Patience, now: Instant) {
+        self.handle_activity(now);
         self.set_patience(patience, now);
     }
 
     /// A holder has this `patience` now, and `latest` is its highest piece.
-    pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, engine: Engine, now: Instant) {
+    pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, now: Instant) {
         if latest > self.latest {
+            self.handle_activity(now);
             self.latest = latest;
-            self.handle_activity(engine, now);
         }
         self.set_patience(patience, now);
     }
 
-    fn idle_at(self) -> Instant {
-        let period = Duration::from_secs(self.lulls_s[0].min(self.lulls_s[1]).into());
-        self.active_at + (2 * period).clamp(IDLE_AFTER, LONGEST_IDLE)
+    pub(super) fn period(self) -> Duration {
+        Duration::from_secs(self.period_s.into())
     }
 
-    fn handle_activity(&mut self, engine: Engine, now: Instant) {
-        let lull_s = u16::try_from((now - std::mem::replace(&mut self.active_at, now)).as_secs()).unwrap_or(0);
-        // Pieces that come together are one batch.
-        self.lulls_s = if lull_s > 5 && engine == Engine::Rounds { [lull_s, self.lulls_s[0]] } else { self.lulls_s };
+    fn idle_at(self) -> Instant {
+        self.active_at + IDLE_AFTER.max(self.patience.span() / IDLE_PARTS)
+    }
+
+    fn handle_activity(&mut self, now: Instant) {
+        let lull = now - std::mem::replace(&mut self.active_at, now);
+        if lull > BATCH && self.latest.is_some() {
+            let period = if self.period_s == 0 { lull } else { (3 * self.period() + lull) / 4 };
+            self.period_s = u16::try_from(period.as_secs()).unwrap_or(u16::MAX);
+        }
     }
 
     fn set_patience(&mut self, patience: Patience, now: Instant) {

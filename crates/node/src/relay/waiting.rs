@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_link::Engine;
 use embermesh_wire::Patience;
 
 use super::patience::{IDLE_AFTER, is_receipt_asked_for};
@@ -13,6 +14,7 @@ use crate::neighbour::Neighbour;
 const FRAMES_WAITED: u32 = 20_000;
 /// A shorter wait saves little, and costs the custody signals that a prompt receipt makes needless.
 const WORTH_WAITING: Duration = Duration::from_secs(80);
+const READINGS_COVERED: u32 = 20;
 /// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
 const LIFETIME_PARTS: u32 = 16;
 
@@ -26,7 +28,7 @@ impl Planner<'_> {
         let patience = if wished > Patience::NONE && self.can_wait(id) { wished } else { Patience::NONE };
         let (now, flow) = (self.common.now(), self.common.flows.get_mut(&id)?);
         let (latest, receipt) = (flow.held().last(), &mut flow.relay.receipt);
-        receipt.handle_review(patience, latest, self.common.tuning.engine, now);
+        receipt.handle_review(patience, latest, now);
         receipt.held_back_until(now)
     }
 
@@ -38,9 +40,12 @@ impl Planner<'_> {
             None => self.common.modem_frame?,
         };
         let by_air = frame * FRAMES_WAITED;
+        // Each receipt is to cover some ten readings or more, however seldom they come.
+        let by_period =
+            flow.relay.receipt.period() * READINGS_COVERED * u32::from(self.common.tuning.engine == Engine::Rounds);
         let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
         (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_receipt_asked_for(flow))
-            .then(|| Patience::within(by_air.min(by_lifetime)))
+            .then(|| Patience::within(by_air.min(by_lifetime).min(by_period.max(Patience::USUAL.span()))))
     }
 
     /// Whether there is room to go on keeping the flow, and its way back is likely to last.

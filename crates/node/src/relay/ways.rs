@@ -59,6 +59,7 @@ impl Ways {
     pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
         let (now, uptime) = (common.now(), common.clock.uptime());
         let mut pace = common.talk.pace(peer, now);
+        pace.is_in_rounds = common.is_in_rounds(peer);
         let has_had_a_post = !(self.lost_at.is_empty() && self.reachable_since.is_empty());
         let is_joined_from_the_start =
             self.lost_at.is_empty() && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);

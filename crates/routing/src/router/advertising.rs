@@ -152,6 +152,8 @@ impl Router {
         let gradient = self.gradients.get_mut(destination)?;
         let bar = |gradient: &Gradient| gradient.selected.map(|selected| cost::bar(selected.distance().cost));
         let (had_route, old_bar) = (gradient.selected.is_some(), bar(gradient));
+        let next = gradient.selected.and_then(|selected| self.neighbours.get(&selected.via));
+        gradient.is_in_rounds = gradient.role == Role::Post && next.is_some_and(|one| one.pace.is_in_rounds);
         gradient.select(now);
         let has_new_bar = old_bar.zip(bar(gradient)).is_some_and(|(old, new)| old != new);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));

@@ -17,6 +17,11 @@ impl Router {
         }
     }
 
+    /// Whether a lookup for `destination` has lately come here.
+    pub fn was_sought(&self, destination: NodeId) -> bool {
+        self.lookups.was_heard(destination)
+    }
+
     /// `from` sent something this way for `destination`. If that was a wrong turn, it is told so.
     pub fn check_turn(&mut self, from: NodeId, destination: NodeId) {
         if self.trails.get(destination).is_some_and(|trail| trail.via == from) {

@@ -81,7 +81,7 @@ impl Beacons {
         let (frame, first) = (station.timing.frame(), (station.timing.frame() * FIRST_PAUSE).max(LEAST_FIRST_PAUSE));
         let longest = match station.role {
             role if role.is_carrier() => LEAST_CARRIERS_PAUSE.max(frame * CARRIERS_PAUSE),
-            _ if depth == CUT_OFF => LISTENING.max(frame * CUT_OFF_PAUSE),
+            _ if depth == CUT_OFF => cut_off_pause(station),
             _ => first.max(frame * SETTLED_PAUSE),
         };
         // A crowd of sensors takes no more of the air than a few would.
@@ -100,6 +100,10 @@ impl Beacons {
         self.seeking_at = station.now + seeking.mul_f32(part);
         (self.doublings, self.answer_at) = (self.doublings.saturating_add(1), None);
     }
+}
+
+pub fn cut_off_pause(station: &Station) -> Duration {
+    LISTENING.max(station.timing.frame() * CUT_OFF_PAUSE)
 }
 
 fn spread(crowd: u32, station: &mut Station) -> Duration {

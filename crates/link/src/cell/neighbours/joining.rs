@@ -13,18 +13,23 @@ use embermesh_hop::wire::{CUT_OFF, Depth};
 use super::Neighbour;
 use crate::Outbound;
 use crate::cell::Cell;
+use crate::duty::Duty;
 
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
 const MOST_DOUBLINGS: u8 = 5;
 /// A carrier that has so many children is joined only by sensors that have no other way out.
 const CARRIERS_CROWD: u32 = 16;
+/// The share of its savings that a node may have spent, and still make a meeting that it could do without.
+const SPARE_UNTIL: f32 = 0.4;
+/// A route over clear links is left only for one that saves one part in this many.
+const SAVED_PART: Depth = 4;
 /// A join that has been put off is considered again after this long.
 const REVIEW: Duration = Duration::from_secs(10);
 
 impl Cell {
     /// Begins the join that is of most use, if any is.
-    pub(in crate::cell) fn review_joins(&mut self, source: &mut dyn Outbound) {
+    pub(in crate::cell) fn review_joins(&mut self, duty: &Duty, source: &mut dyn Outbound) {
         let now = self.station.now;
         if !std::mem::take(&mut self.neighbours.has_changed) && now < self.joins_reviewed_at {
             return;
@@ -40,17 +45,31 @@ impl Cell {
         let is_content = depth != CUT_OFF && !source.lacks_second_disk();
         let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
         let is_stranded = |it: &Neighbour| it.depth == CUT_OFF && self.station.role == Role::Post;
-        let can_wait = |it: &Neighbour| {
-            (is_untimely && !is_stranded(it) || is_needless(it))
-                && it.depth_offered() >= depth
-                && it.role == Role::Sensor
+        let uplink = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
+        let has_dear_uplink = uplink.min_by_key(|it| it.depth_offered()).is_none_or(|it| it.hops() > 1);
+        // Under a duty cycle, a meeting that is only nice to have comes out of both ends' savings.
+        let is_dear = |it: &Neighbour| duty.spent_share(now) > SPARE_UNTIL || it.terms.is_overworked;
+        let is_timely = |it: &Neighbour| match depth.saturating_sub(it.depth_offered()) {
+            _ if it.role != Role::Sensor => true,
+            0 if is_untimely && !is_stranded(it) || is_needless(it) => false,
+            0 => !is_dear(it) || self.meetings.is_empty() || source.is_worth_a_meeting(it.party.node, &it.banner),
+            _ if depth == CUT_OFF => true,
+            1 if is_dear(it) => false,
+            // The neighbour that saves a hop is the likeliest to be at the end of a faint link.
+            hops => has_dear_uplink || hops >= depth / SAVED_PART && (hops > 2 || it.reception.is_clear()),
         };
         let rests_until = |it: &Neighbour| it.shunned_until.max(self.neighbours.choice.avoided_until(it.party.node));
-        let ready_at = |it: &Neighbour| rests_until(it).max(if can_wait(it) { now + REVIEW } else { now });
+        let ready_at = |it: &Neighbour| rests_until(it).max(if is_timely(it) { now } else { now + REVIEW });
         // A relay's calls cost much the same for more children, unless its duty cycle has to pay for their readings.
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };
         let rank = |it: &Neighbour| {
-            (it.depth_offered(), it.role == Role::Sensor, it.setbacks, sign * it.terms.crowd.get() as i32)
+            (
+                it.depth_offered(),
+                it.role == Role::Sensor,
+                it.setbacks,
+                it.reception.doubt(),
+                sign * it.terms.crowd.get() as i32,
+            )
         };
         let best = of_use().filter(|it| ready_at(it) <= now).min_by_key(|it| rank(it));
         let reviewed_at = of_use().map(ready_at).filter(|at| *at > now).min().unwrap_or(NEVER);

@@ -36,6 +36,8 @@ const REPEATS_WITHIN: Duration = Duration::from_secs(3);
 const NEWS_WITHIN: (Duration, u32) = (Duration::from_secs(5), 40);
 /// In frames, from when a neighbour joins a hub.
 const ROUTE_WITHIN: u32 = 160;
+/// A neighbour has been away if it has missed so many beacons.
+const MISSED_WHILE_AWAY: u32 = 4;
 /// A neighbour that is heard again within this time has not been away.
 const SHORT_SILENCE: Duration = Duration::from_secs(30);
 
@@ -52,6 +54,8 @@ pub struct Neighbour {
     pub heard_since: Instant,
     /// The same, but a short silence does not count.
     pub came_at: Instant,
+    /// When it last came into earshot, if that cannot be put down to its having had nothing to say.
+    pub arrived_at: Instant,
     pub beaconed_at: Option<Instant>,
     /// Until its next beacon.
     pub interval: Duration,
@@ -73,7 +77,12 @@ impl Neighbour {
 
     /// The depth that a meeting with it would give.
     pub fn depth_offered(&self) -> Depth {
-        self.depth.saturating_add(self.reception.hops())
+        self.depth.saturating_add(self.hops())
+    }
+
+    /// How many clear hops the link to it is worth.
+    pub fn hops(&self) -> u8 {
+        self.reception.hops() + u8::from(self.terms.is_overworked)
     }
 }
 
@@ -90,7 +99,9 @@ pub struct Neighbours {
     lost: (Depth, Instant),
     /// The post or truck that a neighbour was last heard to join, and when.
     pub sought: Option<(Handle, Instant)>,
-    expects_route_until: Instant,
+    pub expects_route_until: Instant,
+    /// A start, or a route that comes or goes, makes neighbours speak that were there all along. They will have by then.
+    pub all_heard_by: Instant,
 }
 
 impl Neighbours {
@@ -121,6 +132,7 @@ impl Neighbours {
             heard_at: Instant::ZERO,
             heard_since: now,
             came_at: now,
+            arrived_at: Instant::ZERO,
             beaconed_at: None,
             interval: Duration::ZERO,
             banner: Vec::new(),
@@ -141,6 +153,9 @@ impl Neighbours {
         if now > neighbour.heard_at + SHORT_SILENCE.max(neighbour.interval * 9 / 4) {
             neighbour.came_at = now;
         }
+        if now > neighbour.heard_at + neighbour.interval * MISSED_WHILE_AWAY && now > self.all_heard_by {
+            neighbour.arrived_at = now;
+        }
         if !neighbour.is_fresh(now) {
             (neighbour.heard_since, neighbour.interval, neighbour.counter) = (now, interval, None);
             (self.has_news, self.has_changed) = (true, true);
@@ -159,10 +174,7 @@ impl Neighbours {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
                 _ if at < station.listens_since => {}
-                // Collisions would pass for a faint link, and move routes on a channel that is full already. But they seldom
-                // take several calls in a row.
-                ..=3 if station.is_amid_rivals() => neighbour.reception.count(0, bytes),
-                step => neighbour.reception.count(step as u32 - 1, bytes),
+                step => neighbour.reception.count(step as u32 - 1, bytes, station.floor.load(now)),
             }
         }
         let depth = if now < self.lost.1 && call.depth > self.lost.0 { CUT_OFF } else { call.depth };

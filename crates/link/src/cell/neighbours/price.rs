@@ -1,5 +1,9 @@
 //! What a link costs. The price moves seldom and in large steps, since each change sets off adverts.
+//!
+//! A faint link loses long datagrams and passes short ones, and a collision takes either. So each datagram is weighed as evidence
+//! between a clear, a faint and a poor link, by its length and by how busy the channel is. That is a sequential test of likelihoods.
 
+use embermesh_hop::meeting::Trial;
 use embermesh_hop::timing::Timing;
 use embermesh_hop::wire::{FRAME_OVERHEAD, PLAIN_CALL_BYTES};
 
@@ -8,30 +12,60 @@ use crate::channel::Channel;
 /// About how many calls the loss is averaged over. So many more are taken to have come, so that a few losses prove nothing.
 const MEMORY: f32 = 48.0;
 const BENEFIT_OF_DOUBT: f32 = 6.0;
-/// The price doubles as the loss of full frames passes each of the first, and halves as it falls below each of the second.
-const DEARER_FROM: [f32; 2] = [0.7, 0.9];
-const CHEAPER_BELOW: [f32; 2] = [0.45, 0.75];
 const FULL_BYTES: f32 = 256.0;
+/// For each grade, the share of full frames that a link loses, and how many clear hops that is worth with its repeats.
+const LOSSES: [f32; 3] = [0.08, 0.5, 0.85];
+const HOPS: [u8; 3] = [1, 3, 6];
+/// About the share that collides on an idle channel, and what a full one adds to that.
+const LEAST_COLLIDING: f32 = 0.03;
+const COLLIDING: f32 = 0.6;
+/// These are logarithms of odds. The bounds keep a long past from hiding a change.
+const DEARER_FROM: f32 = 2.5;
+const CHEAPER_BELOW: f32 = -1.0;
+const LEAST_ODDS: f32 = -3.0;
+const MOST_ODDS: f32 = 6.0;
 
-/// How well a neighbour's calls come through. They are numbered, so those that are missed can be counted.
+/// How well datagrams cross to and from a neighbour. Its calls are numbered, so those that are missed can be counted.
 #[derive(Default)]
 pub struct Reception {
     heard: f32,
     missed: f32,
     /// The length of all that were heard, framing included.
     bytes: f32,
-    doublings: u8,
+    /// The logarithm of the odds for each grade, against the one before it.
+    odds: [f32; 2],
+    grade: usize,
 }
 
 impl Reception {
-    /// A call of so many bytes has come, after so many that have not.
-    pub fn count(&mut self, missed: u32, bytes: usize) {
+    /// A call of so many bytes has come, after so many that have not. The channel's `load` is in thousandths.
+    pub fn count(&mut self, missed: u32, bytes: usize, load: u32) {
         // A long run of losses is one outage, and says little of the link.
-        let (kept, missed) = (1.0 - 1.0 / MEMORY, missed.min(3) as f32);
-        (self.heard, self.missed) = (self.heard * kept + 1.0, self.missed * kept + missed);
-        self.bytes = self.bytes * kept + (bytes as u64 + Channel::FRAMING_BYTES) as f32;
-        let passed = |limits: [f32; 2]| limits.into_iter().filter(|limit| self.loss() > *limit).count() as u8;
-        self.doublings = self.doublings.clamp(passed(DEARER_FROM), passed(CHEAPER_BELOW));
+        let (kept, missed) = (1.0 - 1.0 / MEMORY, missed.min(3));
+        let bytes = (bytes as u64 + Channel::FRAMING_BYTES) as f32;
+        (self.heard, self.missed) = (self.heard * kept + 1.0, self.missed * kept + missed as f32);
+        self.bytes = self.bytes * kept + bytes;
+        (0..missed).for_each(|_| self.weigh(self.bytes / self.heard, false, load));
+        self.weigh(bytes, true, load);
+    }
+
+    /// A frame of this node's has been answered or given up. Either it or its answer may have been lost.
+    pub fn count_trial(&mut self, trial: Trial, load: u32) {
+        let bytes = trial.bytes + FRAME_OVERHEAD + PLAIN_CALL_BYTES + 2 * Channel::FRAMING_BYTES as usize;
+        self.weigh(bytes as f32, trial.has_arrived, load);
+    }
+
+    fn weigh(&mut self, bytes: f32, has_arrived: bool, load: u32) {
+        let spared = (-LEAST_COLLIDING - COLLIDING * load as f32 / 1000.0).exp();
+        let likelihoods = LOSSES.map(|loss| {
+            let arriving = spared * (1.0 - loss).powf(bytes / FULL_BYTES);
+            if has_arrived { arriving } else { 1.0 - arriving }
+        });
+        for (odds, pair) in self.odds.iter_mut().zip(likelihoods.windows(2)) {
+            *odds = (*odds + (pair[1] / pair[0]).ln()).clamp(LEAST_ODDS, MOST_ODDS);
+        }
+        let passed = |limit: f32| self.odds.iter().take_while(|odds| **odds > limit).count();
+        self.grade = self.grade.clamp(passed(DEARER_FROM), passed(CHEAPER_BELOW));
     }
 
     /// The share of full frames that would be lost.
@@ -42,11 +76,20 @@ impl Reception {
 
     /// How many clear hops it is worth.
     pub fn hops(&self) -> u8 {
-        1 << self.doublings
+        HOPS[self.grade]
+    }
+
+    /// From 0 for a link that has proved clear, it grows with the evidence that it is faint.
+    pub fn doubt(&self) -> u8 {
+        (self.odds[0] - LEAST_ODDS) as u8
+    }
+
+    pub fn is_clear(&self) -> bool {
+        self.odds[0] < CHEAPER_BELOW
     }
 
     pub fn is_poor(&self) -> bool {
-        usize::from(self.doublings) == DEARER_FROM.len()
+        self.grade == self.odds.len()
     }
 }
 
@@ -54,4 +97,22 @@ impl Reception {
 pub fn clean_cost(timing: &Timing) -> u32 {
     let exchange = timing.frame() + timing.airtime(PLAIN_CALL_BYTES);
     u32::try_from(exchange.as_micros() * 1000 / (timing.frame_bytes - FRAME_OVERHEAD) as u128).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The price after 100 frames of so many bytes, of which the last few in each ten are lost.
+    fn hops(bytes: usize, lost_in_ten: usize, load: u32) -> u8 {
+        let mut reception = Reception::default();
+        (0..100).for_each(|n| reception.count_trial(Trial { bytes, has_arrived: n % 10 < 10 - lost_in_ten }, load));
+        reception.hops()
+    }
+
+    #[test]
+    fn the_same_losses_raise_the_price_only_where_collisions_do_not_explain_them() {
+        assert_eq!([1, 5, 9].map(|lost| hops(200, lost, 50)), [1, 3, 6]);
+        assert_eq!([50, 600].map(|load| hops(40, 3, load)), [3, 1]);
+    }
 }

@@ -98,6 +98,7 @@ impl Parent {
             terms: Terms {
                 crowd: Level::at_least(crowd),
                 books,
+                is_overworked: self.work.is_too_much(duty, now),
                 is_behind: owed(&claims) < all_owed,
                 ..Terms::default()
             },

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, Role};
 use embermesh_hop::child::HELD_FROM;
+use embermesh_hop::station::Station;
 use embermesh_hop::timing::Timing;
 use embermesh_hop::wire::KNOCK_BYTES;
 
@@ -34,7 +35,10 @@ impl Intake {
 
 impl Parent {
     /// This node has sent a frame toward a post.
-    pub fn handle_passed_on(&mut self, frame_bytes: usize) {
+    pub fn handle_passed_on(&mut self, frame_bytes: usize, station: &Station) {
+        if frame_bytes > KNOCK_BYTES && self.crowd() > 0 && station.role == Role::Sensor {
+            self.work.add(station.timing.airtime(frame_bytes), station.now);
+        }
         self.intake.credit += (frame_bytes.saturating_sub(KNOCK_BYTES) * PERCENT_TAKEN_IN / 100) as isize;
     }
 

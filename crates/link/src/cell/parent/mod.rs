@@ -66,6 +66,7 @@ pub struct Parent {
     disowned: Disowned,
     intake: Intake,
     bursts: Bursts,
+    pub work: thrift::Work,
     /// While it is hushed, the least window of its calls.
     hushed: Option<u32>,
 }

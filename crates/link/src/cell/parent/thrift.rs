@@ -11,9 +11,40 @@ use embermesh_hop::timing::Timing;
 use embermesh_hop::wire::{Rank, Size};
 
 use super::schedule::{ACKNOWLEDGING_TURN, Claim, LEAST_PART};
+use crate::duty::Duty;
 
+/// A relay's work is averaged over this time, as a share of its earnings. Answers and receipts take as much again, or more.
+const WORK_SPAN: Duration = Duration::from_secs(600);
+const OVERWORKED_FROM: f32 = 0.3;
+const RESTED_BELOW: f32 = 0.15;
 /// However many wait for turns, a part of the normal lane's data goes once it has waited for so long.
 const DATA_WAITS: Duration = Duration::from_secs(900);
+
+/// The airtime that a relay has lately spent on passing things on.
+#[derive(Default)]
+pub struct Work {
+    airtime: Duration,
+    counted_at: Instant,
+    is_too_much: bool,
+}
+
+impl Work {
+    pub fn add(&mut self, airtime: Duration, now: Instant) {
+        let gone = now - std::mem::replace(&mut self.counted_at, now);
+        self.airtime = self.airtime.mul_f32((-gone.div_duration_f32(WORK_SPAN)).exp()) + airtime;
+    }
+
+    /// Whether it should be spared. Savings alone would not tell, since a start or a fault drains everybody's.
+    pub fn is_too_much(&mut self, duty: &Duty, now: Instant) -> bool {
+        self.add(Duration::ZERO, now);
+        let share = duty.time_to_earn(self.airtime).div_duration_f32(WORK_SPAN);
+        self.is_too_much = match self.is_too_much {
+            true => share > RESTED_BELOW,
+            false => share > OVERWORKED_FROM && duty.spent_share(now) > 0.5,
+        };
+        self.is_too_much
+    }
+}
 
 /// Lengthens the usual turns to one size, and returns that. It is as long as lets them all fit in a span, if that is longer.
 pub fn level_turns(claims: &mut [Claim], span: Duration, guard: Duration, timing: &Timing) -> usize {
