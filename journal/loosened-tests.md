@@ -908,3 +908,10 @@ It is **looser** in that no test on real processes now plays rounds with a drive
 A second reader, who ran nothing, found the script as strict, and the quarantine's test as strict once it passed over only `unknown_message`. The grid is looser: the one of
 60 now accepts any number of undelivered readings, and nobody has seen the one of 50 fail without the fix for islands. The same reader found the console's pause
 [above](#a-readers-pause-on-a-page-that-stalls) slightly looser, since it excuses a page that stalls itself, and agreed that the drivers' `jitter_ms = 400` is looser.
+
+## Replies, and a lull before beacons
+
+| change | why |
+| --- | --- |
+| The link tests' `bowl` goes on for up to 40,000 frames, in place of 20,000, if some pairs have yet to meet. | **Looser in its set-up only.** Among 200, a sensor beacons about every 13,000 frames, so half have one beacon in the first span, and about one in a hundred of those is lost. A trace showed one collide with a reply of the post's, 1 ms apart. What the tests then measure is the same. |
+| `a_grid_of_sixty_recovers_from_its_cold_start` must pass again. | Stricter. |

@@ -39,6 +39,9 @@ pub struct Floor {
     taken: Duration,
     counted_at: Instant,
     contended_until: Instant,
+    /// The same for the datagrams that have been sent and heard, with their rests.
+    aired: Duration,
+    aired_at: Instant,
 }
 
 impl Floor {
@@ -54,6 +57,8 @@ impl Floor {
             taken: Duration::ZERO,
             counted_at: now,
             contended_until: now,
+            aired: Duration::ZERO,
+            aired_at: now,
         }
     }
 
@@ -100,6 +105,16 @@ impl Floor {
         self.held_until = self.held_until.min(self.open_from);
     }
 
+    /// What had the floor `until` then is over early. Nothing changes if it has since been taken for longer.
+    pub fn release(&mut self, now: Instant, until: Instant) {
+        if now < until && until == self.held_until && until == self.open_from {
+            self.yielded_until = if self.yielded_until == until { now } else { self.yielded_until };
+            self.leave_out(until - now.max(self.yielded_until));
+            self.amend(now, now);
+            self.close(now, now + (self.eased_at - now).saturating_sub(BURST));
+        }
+    }
+
     pub fn expect_call(&mut self, now: Instant, during: Range<Instant>) {
         (self.clock, self.open_from) = (self.reading(now), self.open_from.max(now));
         self.shut = during;
@@ -141,6 +156,7 @@ impl Floor {
 
     /// Modems that hear each other would fill every moment, so each datagram is to have a `span` to itself in the long run.
     pub fn rest(&mut self, now: Instant, began: Instant, span: Duration) {
+        (self.aired, self.aired_at) = (faded(self.aired, now - self.aired_at) + span, now);
         // Datagrams that were held up arrive in a bunch, and must not run up a long rest.
         self.eased_at = self.eased_at.clamp(began, now + LONGEST_REST) + span;
         self.close(now, now + (self.eased_at - now).saturating_sub(BURST));
@@ -149,6 +165,11 @@ impl Floor {
     /// The thousandths of the time for which it has lately been taken.
     pub fn load(&self, now: Instant) -> u32 {
         steps_in(self.taken_at(now), LOAD_SPAN / 1000).min(1000)
+    }
+
+    /// The same for datagrams alone. On a quick radio that is far less, since the floor is mostly kept for the modems' delay.
+    pub fn use_of_air(&self, now: Instant) -> u32 {
+        steps_in(faded(self.aired, now - self.aired_at), LOAD_SPAN / 1000).min(1000)
     }
 
     /// About how many slots will be open within a span.
@@ -179,11 +200,15 @@ impl Floor {
         self.contended_until = if self.is_contended(now) { now + CONTENTION_REMEMBERED } else { self.contended_until };
     }
 
-    /// It fades about as an exponential does.
     fn taken_at(&self, now: Instant) -> Duration {
-        let gone = steps_in(now - self.counted_at, LOAD_SPAN / 2000).min(100_000);
-        (0..2).fold(self.taken, |taken, _| taken * 4000 / (4000 + gone))
+        faded(self.taken, now - self.counted_at)
     }
+}
+
+/// A sum fades about as an exponential does.
+fn faded(sum: Duration, age: Duration) -> Duration {
+    let gone = steps_in(age, LOAD_SPAN / 2000).min(100_000);
+    (0..2).fold(sum, |sum, _| sum * 4000 / (4000 + gone))
 }
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
+/// Among few nodes it grows only to this much for each, since a wider window would leave the channel idle.
+const STRAIN_FOR_EACH: u32 = 16;
 /// A sensor under strain rests for up to so many times as long as it has had the floor. What is urgent may run up this much.
 const MOST_REST: u32 = 24;
 const URGENT_CREDIT: Duration = Duration::from_secs(4);
@@ -35,6 +37,8 @@ pub struct Station {
     pub now: Instant,
     /// The least window, in slots, of whatever it begins by itself. See [`Self::handle_outcome`].
     pub strain: u32,
+    /// The most that this radio or any of its parents has around it.
+    pub crowd: u32,
     rested_at: Instant,
     /// When it last heard that the cells around it need the air. It gives way to them for a while.
     pub crowded_at: Option<Instant>,
@@ -44,6 +48,10 @@ pub struct Station {
     pub backlog_heard_at: Option<Instant>,
     /// When its last datagram will have left.
     pub sending_until: Instant,
+    /// The airtime of that, and what was to follow it.
+    last_sent: (Duration, Duration),
+    /// Until then it has kept the floor for a reply of its own, for which nobody else has waited.
+    pub kept_until: Instant,
     pub may_sleep: bool,
     /// Its radio may have been off until then, so a call that it has missed says nothing of the link.
     pub listens_since: Instant,
@@ -64,9 +72,12 @@ impl Station {
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
             strain: 0,
+            crowd: 1,
             rested_at: now,
             crowded_at: None,
             sending_until: now,
+            last_sent: Default::default(),
+            kept_until: now,
             may_sleep: false,
             listens_since: now,
             lag_raised_at: now,
@@ -92,7 +103,7 @@ impl Station {
     pub fn handle_outcome(&mut self, has_succeeded: bool) {
         self.strain = match has_succeeded || !self.is_amid_rivals() {
             true => self.strain * 4 / 5,
-            false => (2 * self.strain).clamp(LEAST_STRAIN, MOST_STRAIN),
+            false => (2 * self.strain).min(STRAIN_FOR_EACH * self.crowd).clamp(LEAST_STRAIN, MOST_STRAIN),
         };
     }
 
@@ -125,9 +136,23 @@ impl Station {
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.
     pub fn send(&mut self, bytes: usize, follows: Duration) {
         let airtime = self.timing.airtime(bytes);
-        self.sending_until = self.now + airtime;
+        (self.sending_until, self.last_sent) = (self.now + airtime, (airtime, follows));
         self.floor.reserve(self.now, self.now + airtime + follows);
+        // Others use the air while it waits for an erratic modem.
+        self.floor.leave_out(follows.min(2 * (self.timing.guard() - self.timing.margin())));
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
+    }
+
+    /// A datagram of this `airtime` has been heard. If this node took its modem to be sending meanwhile, that was in fact waiting
+    /// for quiet. Returns when its own was to have left, and how much later it will.
+    pub fn notice_delay(&mut self, airtime: Duration) -> Option<(Instant, Duration)> {
+        let ((own, follows), now, until) = (self.last_sent, self.now, self.sending_until);
+        let was_held = now < until + airtime && until + LAG / 2 < now + own && !self.timing.is_erratic();
+        was_held.then(|| {
+            self.sending_until = now + own;
+            self.floor.reserve(now, now + own + follows);
+            (until, now + own - until)
+        })
     }
 
     /// It has taken so much open time. A window alone would not slow it enough, since a call can take ten slots and its round fifty.

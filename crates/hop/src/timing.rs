@@ -18,6 +18,8 @@ const SLACK: Duration = Duration::from_millis(1);
 /// No burst is longer than either, so that its guard comes soon enough to keep the radios under 90% of any 10 s.
 const LONGEST_BURST: Duration = Duration::from_millis(1600);
 const MOST_FRAMES: u32 = 12;
+/// About the length of a frame that holds one reading.
+const USUAL_FRAME_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -56,6 +58,17 @@ impl Timing {
         self.jitter + SLACK
     }
 
+    /// Whether a turn would be mostly guard, so that more are served by speaking unasked.
+    pub fn is_erratic(&self) -> bool {
+        2 * self.guard() > 5 * self.airtime(USUAL_FRAME_BYTES)
+    }
+
+    /// What is allowed for jitter where others are only asked to keep quiet. On an erratic modem that is nothing, since what
+    /// they have already handed over would fill the silence anyway.
+    pub fn margin(&self) -> Duration {
+        if self.is_erratic() { Duration::ZERO } else { self.guard() }
+    }
+
     /// The airtime of a turn whose frames are this long in all. All but the last are full.
     pub fn airtime_of_turn(&self, bytes: usize) -> Duration {
         self.empty * self.frames_in(bytes) + self.byte * bytes as u32
@@ -76,12 +89,12 @@ impl Timing {
 
     /// Open time is counted in slots, each of which holds one knock.
     pub fn slot(&self) -> Duration {
-        self.airtime(KNOCK_BYTES) + self.guard()
+        self.airtime(KNOCK_BYTES) + self.margin()
     }
 
     /// From the arrival of a frame to the end of a short call that answers it at once.
     pub fn answer(&self) -> Duration {
-        SYNC + self.guard() + self.airtime(PLAIN_CALL_BYTES + KNOCK_BYTES)
+        SYNC + self.margin() + self.airtime(PLAIN_CALL_BYTES + KNOCK_BYTES)
     }
 
     /// From the arrival of a knock for so many bytes to that of the first frame in its turn, if that is given at once.

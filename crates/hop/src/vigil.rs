@@ -12,6 +12,8 @@ use crate::timing::NEVER;
 const MOST_TRIES: u8 = 28;
 /// A link that has no more failures than this for each success is fair.
 const FAIR_FAILURES: u8 = 2;
+/// Only so many count of the tries that fail while the radio hears nobody.
+const MOST_IN_A_SILENCE: u8 = 2;
 /// One that is heard is not asked sooner than this whether their meeting stands.
 const LEAST_UNPROVEN: Duration = Duration::from_secs(30);
 
@@ -74,6 +76,14 @@ impl Vigil {
         if self.heard_at <= at {
             self.silent_since = if self.silent_tries == 0 { at } else { self.silent_since };
             self.silent_tries = self.silent_tries.saturating_add(1);
+        }
+    }
+
+    /// The radio hears somebody, and had heard nobody `since` then. The tries between may have been lost to a jam.
+    pub fn end_silence(&mut self, since: Instant, now: Instant) {
+        if self.silent_tries > MOST_IN_A_SILENCE && since <= self.silent_since {
+            (self.failures, self.silent_tries) = (MOST_IN_A_SILENCE, MOST_IN_A_SILENCE);
+            (self.failing_since, self.silent_since) = (now, now);
         }
     }
 

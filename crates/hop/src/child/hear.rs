@@ -32,6 +32,7 @@ impl Child {
         }
         (self.terms, self.parents_role, self.turn) = (call.terms, call.role, None);
         self.vigil.hear(now);
+        station.floor.release(now, self.held_until);
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
         let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
@@ -73,6 +74,7 @@ impl Child {
                 is_lent: false,
                 may_lend: true,
                 round_ends,
+                is_exchange: call.is_exchange(),
             });
         }
         // A parent that invites a child which it has met has forgotten that.

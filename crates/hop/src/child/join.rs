@@ -9,7 +9,7 @@ use super::{Child, Host};
 use crate::lane::Lane;
 use crate::seal::CallSeal;
 use crate::station::Station;
-use crate::wire::{Join, Level, Rank, certificate_name};
+use crate::wire::{CERTIFICATE_BYTES, Join, Level, Rank, certificate_name};
 
 impl Child {
     /// It holds the offer if there is room for that, and is otherwise a knock.
@@ -43,7 +43,8 @@ impl Child {
                 join = whole;
             }
         }
-        join.hold = self.hold(opening, length_of(&join), 0, station);
+        // The answer, or the turn after it, is about as long as a certificate.
+        join.hold = self.hold(opening, length_of(&join), CERTIFICATE_BYTES, station);
         let datagram = station.join_seal.seal(&join.to_bytes());
         tracing::trace!(to = %self.parent.node, bytes = datagram.len(), join.is_in_turn, "join");
         self.note_sent(&datagram, join.hold, station);

@@ -27,6 +27,8 @@ pub struct Opening {
     is_reply: bool,
     /// When its round ends, if it is in one.
     pub round_ends: Option<Instant>,
+    /// It is to be answered at once.
+    is_answered: bool,
 }
 
 impl Child {
@@ -57,6 +59,7 @@ impl Child {
             later_bytes,
             is_reply: turn.is_reply && !turn.is_begun,
             round_ends: Some(turn.round_ends),
+            is_answered: turn.is_exchange,
         };
         let (datagram, need) = if self.joining.is_some() {
             self.write_join(opening, station, host)?
@@ -86,7 +89,8 @@ impl Child {
         let urgent = self.meeting.as_ref().map_or(0, |it| it.waiting(Lane::Urgent));
         let most = if urgent > 0 && self.terms.books { KNOCK_BYTES + PLACING_BYTES + urgent } else { usize::MAX };
         let bytes = if is_bold { self.frame_bytes(station).min(most) } else { 0 };
-        let opening = Opening { bytes, later_bytes: 0, is_reply: false, round_ends: None };
+        let opening =
+            Opening { bytes, later_bytes: 0, is_reply: false, round_ends: None, is_answered: !self.terms.books };
         if self.joining.is_some() {
             return self.write_join(opening, station, host);
         }
@@ -151,15 +155,17 @@ impl Child {
         let need = if left == [0; 2] || booking.is_some() {
             booking
         } else {
-            need_for(left, is_urgent, offsets + growth, sent, station, host)
+            need_for(left, (is_urgent, self.terms.books), offsets + growth, sent, station, host)
         };
         let is_ready = need.is_some_and(|need| need.after.is_zero());
         let need = self.with_wish(need, station);
         let goes_on = left != [0; 2] && opening.later_bytes > KNOCK_BYTES + PLACING_BYTES && !cut.is_empty();
         let asked = need.filter(|_| is_ready).map_or(0, |need| need.size.bytes());
-        let (goes_on, hold) = (goes_on && is_ready, self.hold(opening, sent, asked, station));
+        let goes_on = goes_on && is_ready;
         let rides = opening.is_reply && need.is_none() && !had_flights && sent <= overhead + RIDER_BYTES;
         self.has_rider = if cut.is_empty() { self.has_rider } else { rides };
+        let is_answered = opening.is_answered && !goes_on && !rides;
+        let hold = self.hold(Opening { is_answered, ..opening }, sent, asked, station);
         let note = Note {
             need,
             rides: rides && !cut.is_empty(),
@@ -175,23 +181,22 @@ impl Child {
         Some(((frame, need.map(|need| (now + need.after, need.rank))), goes_on))
     }
 
-    /// Outside a round, it lasts until the first frame of the turn that it has `asked` for would be heard.
+    /// One that is answered at once covers that, and the first frame of any turn that it has `asked` for.
     pub(super) fn hold(&self, opening: Opening, bytes: usize, asked: usize, station: &Station) -> Hold {
         station.hold_for(match opening.round_ends {
+            _ if opening.is_answered && asked > 0 => station.timing.first_frame_within(asked),
+            _ if opening.is_answered => station.timing.answer(),
             Some(end) => end - (station.now + station.timing.airtime(bytes)),
-            None if self.terms.books => Duration::ZERO,
-            None if asked > 0 => station.timing.first_frame_within(asked),
-            None => station.timing.answer(),
+            None => Duration::ZERO,
         })
     }
 
     pub(super) fn note_sent(&mut self, datagram: &[u8], hold: Hold, station: &mut Station) {
         (self.sent_at, self.sent_name) = (station.now, Some(FrameHead::name(datagram)));
         self.left_at = station.now + station.timing.airtime(datagram.len());
-        let awaits_answer = hold > 0 && station.floor.free_at() <= station.now;
-        station.send(
-            datagram.len(),
-            if awaits_answer { station.timing.lag + station.timing.answer() } else { Duration::ZERO },
-        );
+        let awaits_answer = hold > 0 && (!self.terms.books || station.floor.free_at() <= station.now);
+        let follows = if awaits_answer { station.timing.lag + station.timing.answer() } else { Duration::ZERO };
+        station.send(datagram.len(), follows);
+        self.held_until = self.left_at + follows;
     }
 }

@@ -146,7 +146,8 @@ impl Child {
         !self.terms.books
             && (self.terms.wait() < HELD_FROM || meeting.waiting(Lane::Normal) + meeting.in_flight(Lane::Normal) == 0)
             && self.vigil.failures <= MOST_REPEATS
-            && station.timing.airtime(KNOCK_BYTES + bytes) <= 3 * station.timing.airtime(KNOCK_BYTES)
+            && station.timing.airtime(KNOCK_BYTES + bytes)
+                <= 3 * station.timing.airtime(KNOCK_BYTES) + 2 * station.timing.jitter
     }
 
     /// A call has no word for it, though the parent would have had its datagram by then.
@@ -154,6 +155,14 @@ impl Child {
         let crossing = station.timing.airtime(bytes) + station.timing.guard() + station.timing.lag + 4 * SYNC;
         if !call.terms.is_behind && self.asking.asked.is_some_and(|(left_at, _)| left_at + crossing < station.now) {
             self.fail(station);
+        }
+    }
+
+    /// See [`Station::notice_delay`].
+    pub fn handle_delay(&mut self, left_at: Instant, delay: Duration) {
+        if self.left_at == left_at {
+            (self.left_at, self.held_until) = (left_at + delay, self.held_until + delay);
+            self.asking.asked.iter_mut().for_each(|(at, _)| *at += delay);
         }
     }
 
@@ -231,7 +240,7 @@ impl Child {
         };
         // All who have waited for the floor would otherwise go as it opens.
         let soon = station.floor.slots_within(SOON, now).max(2);
-        let waited = if now < station.floor.free_at() { LEAST_WINDOW.min(soon) } else { 0 };
+        let waited = if now.max(station.kept_until) < station.floor.free_at() { LEAST_WINDOW.min(soon) } else { 0 };
         // No answer comes sooner than the parent's pace allows.
         let unhurried = if rank == Rank::Urgent { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
         let grown = self.asking.failed.map_or(0, |last| {

@@ -195,6 +195,12 @@ impl Call {
         !self.terms.books && matches!(&entry.answer, Answer::Long(parcel) if parcel.len() > PARCEL_OVERHEAD)
     }
 
+    /// Whether it has one turn, which is to be answered as soon as that is over.
+    pub fn is_exchange(&self) -> bool {
+        let turns = self.entries.iter().filter(|entry| entry.turn.is_some()).count();
+        turns == 1 && !self.terms.books && self.terms.tail.get() == 0 && !self.role.is_carrier()
+    }
+
     pub fn round(&self, timing: &Timing) -> Duration {
         self.turns(timing).last().map_or(Duration::ZERO, |(.., turn)| turn.end) + self.terms.tail(timing)
     }

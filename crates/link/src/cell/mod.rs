@@ -71,6 +71,8 @@ pub struct Cell {
     farewells: VecDeque<(Vec<u8>, Option<Ticket>)>,
     /// The caller whose round has the floor, and until when. The holds of its children's frames say nothing new.
     overheard: Option<(Handle, Instant)>,
+    /// The parent for whose exchange the floor was last left free, and until when.
+    exchange: Option<(Handle, Instant)>,
     /// The caller whose next call the floor expects.
     expected: Option<NodeId>,
     /// Until then the channel is too busy for a relay to call in open time.
@@ -79,6 +81,8 @@ pub struct Cell {
     was_cramped: bool,
     joins_reviewed_at: Instant,
     rolled_at: Instant,
+    /// When the radio last heard anything.
+    heard_at: Instant,
     /// As of the last poll.
     deadline: Instant,
     turned_away: Option<NodeId>,
@@ -131,11 +135,13 @@ impl Cell {
             meetings: BTreeMap::new(),
             farewells: VecDeque::new(),
             overheard: None,
+            exchange: None,
             expected: None,
             borrows_until: now,
             was_cramped: false,
             joins_reviewed_at: now,
             rolled_at: now,
+            heard_at: now,
             deadline: now,
             turned_away: None,
             speaker: None,

@@ -30,6 +30,11 @@ impl Cell {
             return self.station.floor.hear_aside(now, airtime);
         }
         self.station.floor.hear(now, airtime);
+        self.end_silence();
+        if let Some((left_at, delay)) = self.station.notice_delay(airtime) {
+            self.parent.handle_delay(delay);
+            self.children.values_mut().for_each(|child| child.handle_delay(left_at, delay));
+        }
         if let Some(head) = FrameHead::parse(datagram) {
             self.hear_frame(head, datagram);
         } else if datagram.first() == Some(&JOIN) {
@@ -47,7 +52,7 @@ impl Cell {
             self.speaker = self.sleepers.with_handle(head.from);
             self.hear_sign_of_life(head.from);
             head.is_in_turn.then(|| self.neighbours.hear_turn(head.to, &self.station));
-            return self.overhear(head.to, head.hold);
+            return self.overhear(head.to, head.hold, head.is_in_turn);
         };
         let peer = arrival.from;
         self.neighbours.all.entry(peer).and_modify(|neighbour| neighbour.heard_at = self.station.now);
@@ -69,14 +74,23 @@ impl Cell {
     }
 
     /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
-    fn overhear(&mut self, to: Handle, hold: Hold) {
+    fn overhear(&mut self, to: Handle, hold: Hold, is_in_turn: bool) {
         let now = self.station.now;
         self.station.hear_round(self.station.end_of(hold) - now);
         if !self.children.values().any(|child| child.parents_handle() == to) {
             self.station.rival_heard_at = Some(now);
         }
         if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) && !self.is_above(to) {
+            is_in_turn.then(|| self.end_step(to));
             self.station.floor.yield_until(now, self.station.end_of(hold));
+            self.exchange = Some((to, self.station.end_of(hold)));
+        }
+    }
+
+    /// The next step of an exchange with a parent has been heard, so the last needs the floor no longer.
+    fn end_step(&mut self, parent: Handle) {
+        if let Some((_, until)) = self.exchange.take_if(|(it, _)| *it == parent) {
+            self.station.floor.release(self.station.now, until);
         }
     }
 
@@ -96,7 +110,7 @@ impl Cell {
                 self.neighbours.sought = Some((to, now));
             }
             join.is_in_turn.then(|| self.neighbours.hear_turn(to, &self.station));
-            self.overhear(to, join.hold);
+            self.overhear(to, join.hold, join.is_in_turn);
             if self.neighbours.sought == Some((to, now)) && now < self.neighbours.expects_route_until {
                 self.station.give_way(self.station.timing.frame() * JOINS_STEP);
             }
@@ -136,6 +150,9 @@ impl Cell {
         self.station.hear_round(call.round(&self.station.timing));
         if matches!(call.role, Role::Post | Role::Truck) && call.welcomes.len() > 1 {
             self.station.give_way(self.station.timing.frame() * JOINS_STEP);
+        }
+        if !call.welcomes.is_empty() {
+            self.station.backlog_heard_at = Some(now);
         }
         // Lent rounds cannot give way. Any other parent that takes bookings says when its next call will come.
         let is_lent = call.terms.books && call.terms.gap.get() == 0 && call.entries.iter().any(|it| it.turn.is_some());
@@ -179,8 +196,15 @@ impl Cell {
     fn keep_out_of_round(&mut self, call: &Call) {
         let (now, timing) = (self.station.now, self.station.timing);
         let ends_at = now + call.round(&timing);
-        self.station.floor.yield_until(now, ends_at);
         let (caller, gap) = (self.station.handle_of(call.from.node), call.terms.gap.get());
+        self.end_step(caller);
+        if call.is_exchange() {
+            let until = now + (ends_at - now).saturating_sub(call.terms.guard()) + timing.margin() + timing.answer();
+            self.exchange = Some((caller, until));
+            self.station.floor.yield_until(now, until);
+        } else {
+            self.station.floor.yield_until(now, ends_at);
+        }
         let is_expected =
             self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;
         // The next call of a parent that takes no bookings contends like any other.

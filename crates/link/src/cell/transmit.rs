@@ -60,6 +60,7 @@ impl Cell {
         self.follow_distance(source.distance(), duty);
         self.review_joins(duty, source);
         self.keep_hours();
+        self.station.crowd = self.crowd();
         self.change_sides();
         self.follow_hush();
         let (now, mut deadline) = (self.station.now, self.joins_reviewed_at.min(self.hush.deadline()));
@@ -68,7 +69,7 @@ impl Cell {
         }
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
-        let beacon_at = beacon_at.min(self.seeks_second_disk_at(duty, source));
+        let beacon_at = self.await_lull(beacon_at).min(self.seeks_second_disk_at(duty, source));
         let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();

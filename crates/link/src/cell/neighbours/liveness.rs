@@ -30,6 +30,8 @@ const FEW_TRIES: u8 = 4;
 const IGNORED_KNOCKS: u8 = 5;
 const SILENT_FRAMES: u32 = 30;
 const LEAST_SILENCE: Duration = Duration::from_secs(4);
+/// A meeting of fixed nodes outlasts a jam of this length.
+const LONGEST_JAM: Duration = Duration::from_secs(45);
 /// Those that have been gone for so many of their intervals are forgotten.
 const FORGOTTEN_AFTER: u32 = 8;
 const ROLL_EVERY: Duration = Duration::from_secs(60);
@@ -60,6 +62,23 @@ impl Cell {
         }
         let silence = silence.max(self.channel.time_to_earn(frame) * 4);
         self.vigil_mut(node).into_iter().for_each(|vigil| vigil.usual_silence = silence);
+    }
+
+    /// The radio has heard something.
+    pub(in crate::cell) fn end_silence(&mut self) {
+        let (now, since) = (self.station.now, std::mem::replace(&mut self.heard_at, self.station.now));
+        if now - since >= LEAST_SILENCE.max(self.station.timing.frame() * SILENT_FRAMES) {
+            let parents = self.children.values_mut().map(|child| &mut child.vigil);
+            let vigils = parents.chain(self.parent.vigils_mut().map(|(_, vigil)| vigil));
+            vigils.for_each(|vigil| vigil.end_silence(since, now));
+        }
+    }
+
+    /// Whether the radio has other neighbours, and has heard none of them either since a peer fell silent. It is then more likely
+    /// jammed than bereft, and could find no other way on this channel.
+    fn may_be_jammed(&self, node: NodeId) -> bool {
+        let is_deaf = self.vigil(node).and_then(Vigil::asked_at).is_some_and(|at| self.heard_at <= at);
+        is_deaf && self.crowd() > 1 && !self.neighbours.choice.has_met_any()
     }
 
     /// When the next peer is to be given up, and which.
@@ -134,6 +153,7 @@ impl Cell {
         let silence =
             (frame * SILENT_FRAMES).max(least) + 5 * terms.pace() + terms.wait() + self.channel.time_to_earn(frame);
         let silence = if self.station.is_amid_rivals() && !can_move { 2 * silence } else { silence };
+        let silence = if !can_move && self.may_be_jammed(node) { silence.max(LONGEST_JAM) } else { silence };
         if let Some(excused) = self.excused_silence(node) {
             // It has let its summonses go unanswered too.
             return Patience { tries: FEW_TRIES, silence: silence.max(excused + LEAST_SILENCE) };

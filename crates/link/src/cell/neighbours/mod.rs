@@ -6,12 +6,14 @@
 //! | `choice` | making way for another radio |
 //! | `joining` | whom it joins or invites, and when |
 //! | `liveness` | how long a silence may last |
+//! | `lull` | putting a beacon off while others join |
 //! | `price` | what a link costs |
 
 pub mod beacons;
 mod choice;
 mod joining;
 mod liveness;
+mod lull;
 pub mod price;
 
 use std::collections::BTreeMap;

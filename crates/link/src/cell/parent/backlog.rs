@@ -38,8 +38,10 @@ pub struct Bursts {
 
 impl Bursts {
     pub fn handle_outcome(&mut self, has_succeeded: bool, station: &Station) {
+        // Few neighbours can hide only a few other hubs.
+        let most = steps_in(2 * ROUND, station.timing.slot()).min(2 * BLIND_SLOTS * station.crowd);
         self.window = match !has_succeeded && self.was_large && hears_bursts(station) {
-            true => (2 * self.window).max(BLIND_SLOTS).min(steps_in(2 * ROUND, station.timing.slot())),
+            true => (2 * self.window).max(BLIND_SLOTS).min(most),
             false => self.window * 4 / 5,
         };
     }

@@ -12,7 +12,7 @@ use embermesh_hop::wire::{
 };
 
 use super::due::LEAST_CALL_BYTES;
-use super::pace::{CROWD, Pace};
+use super::pace::Pace;
 use super::schedule::{ACKNOWLEDGING_TURN, Claim, Room, rest, schedule};
 use super::tail::head_of;
 use super::{Parent, Round, thrift};
@@ -56,7 +56,9 @@ impl Parent {
             let call = self.call_in_tail(duty, station, source);
             return call.map_or(Step::WaitUntil(now), |call| Step::Sent(self.send(&call, false, station)));
         }
-        let is_crowd = Pace::is_crowd(crowd, station) || crowd >= CROWD && duty.left(now).is_some();
+        self.pace.follow_crowd(crowd, duty, station);
+        let (is_crowd, is_reply) = (self.pace.books, self.speaker(now).is_some());
+        self.speaker = None;
         let books = is_crowd || heading.lent.is_some();
         let affordable =
             duty.in_hand(now).map(|airtime| steps_in(airtime.saturating_sub(timing.empty), timing.byte) as usize);
@@ -64,14 +66,14 @@ impl Parent {
         let is_starving =
             is_broke && self.pace.urgent_calls >= URGENT_CALLS && self.members.iter().any(|it| it.is_starving(now));
         let lanes = &Lane::ALL[..if is_broke && !is_starving { 1 } else { 2 }];
-        self.pace.was_frugal = crowd >= CROWD && Pace::is_frugal(duty, now);
+        self.pace.was_frugal = Pace::is_frugal(crowd, duty, now, &timing);
         self.pace.for_duty = Pace::pause_for_duty(crowd, duty, now, &timing);
         let (mut seats, mut claims) = self.claims(lanes, station, source);
         if books && heading.lent.is_none() && self.begin_roll_call(&claims, now) {
             (seats, claims) = self.claims(lanes, station, source);
         }
         let is_urgent = claims.iter().any(|claim| claim.rank.lane() == Lane::Urgent);
-        if !is_urgent && heading.lent.is_none() && now < self.pace.free_at[Lane::Normal as usize] {
+        if !is_urgent && !is_reply && heading.lent.is_none() && now < self.pace.free_at[Lane::Normal as usize] {
             // What woke the urgent lane was only talk.
             return Step::WaitUntil(now);
         }
@@ -224,7 +226,7 @@ impl Parent {
                 // A welcome names the seat in full.
                 let entry_bytes =
                     if member.joining.is_some() { seat.to_bytes().len().max(entry_bytes) } else { entry_bytes };
-                Some((seat, member.claim(lanes, (entry_bytes, self.pace.is_thrifty()), station, source)?))
+                Some((seat, member.claim(lanes, (entry_bytes, &self.pace), station, source)?))
             })
             .unzip()
     }
@@ -251,7 +253,10 @@ impl Parent {
             (gap, call.terms.crowd) =
                 (Duration::ZERO, if call.terms.crowd.get() > 2 { call.terms.crowd } else { Level::default() });
         }
-        let rest = self.pace.take_rest(rest(airtime, &turns, gap, timing));
+        // The steps of an exchange follow each other closely, and the floor rests afterwards.
+        let is_brief = self.pace.replies && !self.has_burst(call, timing);
+        gap *= u32::from(!is_brief);
+        let rest = self.pace.take_rest(rest(airtime, &turns, gap, timing)) * u32::from(!is_brief);
         match turns.len() as u32 {
             0 => gap += rest * u32::from(call.terms.books),
             count => call.terms.guard = Level::at_least(guard.max(rest / count).as_micros().div_ceil(1000) as u32),

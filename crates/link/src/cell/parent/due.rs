@@ -12,7 +12,6 @@ use embermesh_hop::wire::{CERTIFICATE_BYTES, FRAME_OVERHEAD, KNOCK_BYTES, PLAIN_
 
 use super::Parent;
 use super::member::Member;
-use super::pace::Pace;
 use crate::Lane;
 use crate::duty::Duty;
 
@@ -27,7 +26,7 @@ impl Parent {
     /// Reckons up a round that has ended. Returns when one that is going on will have.
     pub fn close_round(&mut self, station: &mut Station) -> Option<Instant> {
         if let Some(round) = self.round.take_if(|round| round.ends_at <= station.now) {
-            let pause = self.pace.for_duty;
+            let pause = (self.pace.for_duty, self.pace.replies && !round.is_lent);
             let heard =
                 round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(pause, station)).count();
             if !round.seats.is_empty() && !round.is_lent {
@@ -54,6 +53,10 @@ impl Parent {
             return at;
         }
         let allowed = duty.allowed(station.timing.airtime(LEAST_CALL_BYTES));
+        self.pace.follow_crowd(self.crowd(), duty, station);
+        if let Some(at) = self.reply_at(station).filter(|_| allowed[Lane::Normal as usize] <= now) {
+            return at;
+        }
         let rested_at = Lane::ALL.map(|lane| station.rested_at(lane));
         let gate =
             |lane: usize| allowed[lane].max(rested_at[lane]).max(self.pace.free_at[lane]).max(self.pace.synced_at);
@@ -67,11 +70,7 @@ impl Parent {
         let is_for_work = work_at <= now;
         let lane = is_for_work.then_some(if urgent.max(gate(0)) <= now { Lane::Urgent } else { Lane::Normal });
         // An answer at once has had room left for it.
-        let is_free = if !Pace::is_crowd(self.crowd(), station) {
-            !station.floor.is_held(now)
-        } else {
-            station.floor.settled_at() <= now
-        };
+        let is_free = if !self.pace.books { !station.floor.is_held(now) } else { station.floor.settled_at() <= now };
         if is_for_work && self.pace.is_answering(now) && is_free {
             return now;
         }
@@ -94,8 +93,9 @@ impl Parent {
 
     /// Keeps this node from passing on what has just come before it has answered. Those who heard that have left room only for the answer.
     pub fn leave_room_for_answer(&self, station: &mut Station) {
-        if self.pace.is_answering(station.now) {
-            station.floor.close(station.now, self.pace.synced_at + Duration::from_micros(1));
+        if self.pace.is_answering(station.now) || self.speaker(station.now).is_some() {
+            station.kept_until = self.pace.synced_at + Duration::from_micros(1);
+            station.floor.close(station.now, station.kept_until);
         }
     }
 

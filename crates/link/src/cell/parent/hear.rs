@@ -36,6 +36,8 @@ pub struct Arrival {
     skipped: u32,
     /// If it was sent in a turn, that was one before the present.
     is_late: bool,
+    /// Another follows in its turn.
+    goes_on: bool,
 }
 
 impl Parent {
@@ -53,7 +55,7 @@ impl Parent {
             if head.is_in_turn && arrival.is_late {
                 station.handle_late_answer();
             } else if let Some(round) = self.round.as_ref().filter(|round| !round.is_timed && !round.is_lent)
-                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX)
+                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX && !self.pace.replies)
             {
                 let allowed = station.timing.lag + station.timing.guard();
                 station.handle_round_trip(station.end_of(head.hold) + allowed - round.ends_at);
@@ -71,6 +73,7 @@ impl Parent {
                 true => self.pace.heard(true, now + SYNC),
                 false => self.follow_hold(head.is_in_turn, head.hold, station),
             }
+            (!arrival.goes_on).then(|| self.end_speech(seat, station));
             return Some(arrival);
         }
         if !is_repeat && self.disowned.names.len() < MOST_DISOWNED {
@@ -131,6 +134,7 @@ impl Parent {
             true => self.follow_hold(true, join.hold, station),
             false => self.pace.heard_join(join.failures, now + SYNC),
         }
+        self.end_speech(self.seats[&join.from.node], station);
     }
 
     /// Gives a node a seat and a turn in which to join, though it has not knocked.
@@ -205,6 +209,7 @@ impl Member {
                 ends: true,
                 skipped: 0,
                 is_late: false,
+                goes_on: false,
             });
         };
         let has_flights = self.meeting.as_ref().is_some_and(|meeting| meeting.has_flights());
@@ -216,6 +221,7 @@ impl Member {
             ends: opened.note.leaves,
             skipped: opened.skipped,
             is_late,
+            goes_on: is_in_turn && opened.note.goes_on && opened.has_data,
             records: opened.records,
         })
     }

@@ -12,7 +12,7 @@ use embermesh_hop::wire::{Answer, Brief, CertificateName, Entry, KNOCK_BYTES, No
 use embermesh_trust::Certificate;
 use rand::Rng;
 
-use super::pace::LONGEST_PAUSE;
+use super::pace::{LONGEST_PAUSE, Pace};
 use super::schedule::{Claim, Grant};
 use crate::{Lane, Outbound};
 
@@ -226,11 +226,11 @@ impl Member {
     pub fn claim(
         &mut self,
         lanes: &[Lane],
-        (entry_bytes, is_thrifty): (usize, bool),
+        (entry_bytes, pace): (usize, &Pace),
         station: &Station,
         source: &mut dyn Outbound,
     ) -> Option<Claim> {
-        let (now, node) = (station.now, self.node);
+        let (now, node, is_thrifty) = (station.now, self.node, pace.is_thrifty());
         self.is_unhurried = is_thrifty;
         let is_due = |member: &Self| lanes.iter().any(|lane| member.due()[*lane as usize] <= now);
         if is_due(self)
@@ -281,7 +281,7 @@ impl Member {
                 if meeting.waiting(Lane::Urgent) > 0 { Instant::ZERO } else { meeting.due(Lane::Normal).min(now) };
             claim.data_bytes = lanes.iter().map(|lane| meeting.waiting(*lane)).sum();
             // Until it is known what it has of the data, it can have no short entry.
-            let is_needed = self.awaits_data || self.may_have_crossed && !meeting.is_settled();
+            let is_needed = self.awaits_data || self.may_have_crossed && !meeting.is_settled() && !pace.replies;
             claim.is_awaited = meeting.waiting(Lane::Urgent) > 0 || is_needed && claim.data_bytes > 0;
             let answer = match (self.short_answer(), self.owed.map(|owed| owed.reply)) {
                 (Some(brief), _) => brief.entry_bytes(),
@@ -361,7 +361,7 @@ impl Member {
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
     /// Returns whether something came.
-    pub fn close_round(&mut self, pause: Duration, station: &mut Station) -> bool {
+    pub fn close_round(&mut self, (pause, replies): (Duration, bool), station: &mut Station) -> bool {
         let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
         let bytes = given.asked.bytes + PLACING_BYTES / 2;
         let bytes = if given.asked.is_lent { bytes } else { bytes.min(station.timing.frame_bytes) };
@@ -372,8 +372,16 @@ impl Member {
         let doublings = self.vigil.failures.checked_sub(EAGER_TRIES + 1).map(|doublings| doublings.min(MOST_DOUBLINGS));
         let rest = doublings.map_or(Duration::ZERO, |doublings| (pause * (1 << doublings)).min(LONGEST_REST));
         self.rests_until = self.rests_until.max(station.now + rest);
-        // A call with data is likelier to have been lost than its short acknowledgement. A short entry is simply repeated.
-        let is_resent = self.vigil.failures <= EAGER_TRIES && self.last_short.is_none();
+        if replies {
+            // The child is likely amid another cell's exchange, which a call at once would only spoil.
+            let usual = station.timing.frame() * 2 * u32::from(self.vigil.failures.min(EAGER_TRIES + 1));
+            self.rests_until = self.rests_until.max(station.now + usual.mul_f32(station.dice.random_range(0.25..1.5)));
+        }
+        // A call with a little data is likelier to have been lost than its short acknowledgement. A short entry is simply repeated.
+        // Much data is cheaper to ask after.
+        let flying = self.meeting.as_ref().map_or(0, |it| Lane::ALL.into_iter().map(|lane| it.in_flight(lane)).sum());
+        let is_much = replies && station.timing.airtime(flying) > 2 * station.timing.airtime(KNOCK_BYTES);
+        let is_resent = self.vigil.failures <= EAGER_TRIES && self.last_short.is_none() && !is_much;
         if let Some(meeting) = self.meeting.as_mut().filter(|meeting| is_resent && meeting.has_flights()) {
             // A tail that went before it may well have come, and the next frame will say.
             given.was_answered.then(|| meeting.give_up_last(station.now));
@@ -381,7 +389,11 @@ impl Member {
         }
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
             let reply = if self.last_short.is_some() { Reply::Short } else { Reply::Long };
-            self.owed = Some(Owed { since: station.now, rank: given.asked.rank, reply });
+            self.owed = Some(Owed {
+                since: if replies { self.rests_until } else { station.now },
+                rank: given.asked.rank,
+                reply,
+            });
         }
         false
     }

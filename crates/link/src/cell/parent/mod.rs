@@ -6,6 +6,7 @@
 //! | `hear` | frames and joins |
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
 //! | `intake` | holding turns back while this node has a backlog |
+//! | `reply` | answering at once, where it takes no bookings |
 //! | `schedule` | who gets what |
 //! | `roll` | asking all for their alerts |
 //! | `thrift` | what a duty cycle changes in that |
@@ -20,6 +21,7 @@ mod hear;
 mod intake;
 mod member;
 mod pace;
+mod reply;
 mod roll;
 mod schedule;
 mod sides;
@@ -57,6 +59,8 @@ pub struct Parent {
     /// When the next call of the round's tail is due, and the head of the last.
     tail: Option<(Instant, Call)>,
     pace: Pace,
+    /// The child that has spoken last and has had no call since, and when that was.
+    speaker: Option<(Seat, Instant)>,
     /// No roll call begins before then.
     roll_from: Instant,
     /// With the lane that it was drawn for, unless that was for a beacon.
@@ -109,7 +113,7 @@ impl Parent {
 
     /// Whether it takes bookings, and has given a seat to a node with this handle.
     pub fn books_for(&self, handle: Handle) -> bool {
-        self.handles.range((handle, 0)..=(handle, Seat::MAX)).next().is_some() && self.crowd() >= pace::CROWD
+        self.handles.range((handle, 0)..=(handle, Seat::MAX)).next().is_some() && self.pace.books
     }
 
     /// Whether its next call has room for a beacon.

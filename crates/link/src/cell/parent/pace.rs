@@ -10,12 +10,16 @@ use embermesh_hop::station::Station;
 use embermesh_hop::timing::{SYNC, Timing, steps_in};
 use embermesh_hop::wire::{Level, PLAIN_CALL_BYTES, Terms};
 
+use crate::Lane;
 use crate::duty::Duty;
 
-/// A parent of so many takes bookings, if a frame from each would take this long or its channel is this many thousandths busy.
+/// A parent of fewer than this never takes bookings.
 pub const CROWD: u32 = 8;
+/// The frames of so many would collide, if one from each takes this long, or the floor and the air are so many thousandths taken.
+const COLLIDING_CROWD: u32 = 12;
 const CROWDS_FRAMES: Duration = Duration::from_secs(3);
 const CROWDS_LOAD: u32 = 500;
+const CROWDS_AIR: u32 = 300;
 /// The fixed part of its calls then takes one part in this many of the time, at most.
 const CALLS_PART: u32 = 20;
 /// Every child hears every call, so a large crowd is called less often even on a quick radio.
@@ -25,6 +29,9 @@ const EARNINGS_PART: f32 = 10.0;
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(22);
 /// It pauses for that long once this share of its savings is gone. The rest is for a burst, and for turns that must be repeated.
 const FRUGAL_FROM: f32 = 0.75;
+/// Savings are ample that would pay for so many calls to each child.
+const AMPLE_CALLS: u32 = 10;
+const THRIFTY_FROM: Duration = Duration::from_secs(1);
 /// An alert waits for a round to end, so none is longer than the first, unless calls are further apart anyway.
 pub const ROUND: Duration = Duration::from_secs(3);
 const LONGEST_ROUND: Duration = Duration::from_secs(6);
@@ -47,6 +54,9 @@ pub struct Pace {
     /// The pause that its duty cycle asked for at the last call.
     pub for_duty: Duration,
     pub was_frugal: bool,
+    /// It takes bookings. If it neither does that nor pauses, it [replies](super::reply).
+    pub books: bool,
+    pub replies: bool,
     /// How many calls in a row have been for something urgent.
     pub urgent_calls: u8,
     /// The last call had no room for all claims, so others are as old as any that has failed.
@@ -76,7 +86,7 @@ impl Pace {
 
     /// Whether a duty cycle makes the bytes of its calls dearer than the channel's time.
     pub fn is_thrifty(&self) -> bool {
-        self.for_duty >= ROUND / 3
+        self.for_duty >= THRIFTY_FROM
     }
 
     pub fn is_answering(&self, now: Instant) -> bool {
@@ -92,15 +102,21 @@ impl Pace {
         self.longest_wait = (self.longest_wait(now).max(wait), now);
     }
 
-    /// On a quick and quiet channel, even a few dozen seldom collide, and bookings would only make their readings wait.
-    pub fn is_crowd(crowd: u32, station: &Station) -> bool {
-        let is_slow = station.timing.frame() * crowd >= CROWDS_FRAMES;
-        crowd >= CROWD && (is_slow || station.floor.load(station.now) >= CROWDS_LOAD)
+    /// Bookings cost a call for each turn and make readings wait, so they are only for a crowd whose frames would collide, or
+    /// whose answers a duty cycle could not pay for one by one.
+    pub fn follow_crowd(&mut self, crowd: u32, duty: &Duty, station: &Station) {
+        let (now, timing) = (station.now, &station.timing);
+        let is_busy = station.floor.load(now) >= CROWDS_LOAD && station.floor.use_of_air(now) >= CROWDS_AIR;
+        let would_collide = crowd >= COLLIDING_CROWD && (timing.frame() * crowd >= CROWDS_FRAMES || is_busy);
+        let is_thrifty = Self::pause_for_duty(crowd, duty, now, timing) >= THRIFTY_FROM;
+        let is_dear = is_thrifty || duty.time_to_earn(plain_call(timing)) * crowd >= LONGEST_PAUSE;
+        self.books = would_collide && !timing.is_erratic() || crowd >= CROWD && is_dear;
+        self.replies = !self.books && !is_thrifty && !station.role.is_carrier();
     }
 
     /// How long claims gather, from the start of one call to the next.
     pub fn pause(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> Duration {
-        let call = timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES);
+        let call = plain_call(timing);
         let for_crowd = if crowd >= CROWD {
             (call * CALLS_PART).max((PAUSE_FOR_EACH * crowd).min(ROUND / 3))
         } else {
@@ -111,14 +127,20 @@ impl Pace {
 
     /// A pause gathers little among few children.
     pub fn pause_for_duty(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> Duration {
-        let call = timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES);
+        let call = plain_call(timing);
         let longest = duty.time_to_earn(call).mul_f32(EARNINGS_PART).min(LONGEST_PAUSE) * crowd.min(CROWD) / CROWD;
-        longest.mul_f32((duty.spent_share(now) / FRUGAL_FROM).min(1.0).powi(2))
+        longest.mul_f32((Self::scarcity(crowd, duty, now, timing) / FRUGAL_FROM).min(1.0).powi(2))
     }
 
     /// Whether it has so little airtime saved that it spends that only on turns, and on what is urgent.
-    pub fn is_frugal(duty: &Duty, now: Instant) -> bool {
-        duty.spent_share(now) >= FRUGAL_FROM
+    pub fn is_frugal(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> bool {
+        crowd >= CROWD && Self::scarcity(crowd, duty, now, timing) >= FRUGAL_FROM
+    }
+
+    /// The share of its savings that is gone. A new node has under half of all that it could save, which may still be ample.
+    fn scarcity(crowd: u32, duty: &Duty, now: Instant, timing: &Timing) -> f32 {
+        let ample = plain_call(timing) * AMPLE_CALLS * crowd.max(1);
+        duty.spent_share(now).min(1.0 - duty.in_hand(now)[Lane::Normal as usize].min(ample).div_duration_f32(ample))
     }
 
     /// While something is urgent and many are knocking, they may be doing so for the same reason, and gaps come oftener.
@@ -166,4 +188,8 @@ impl Pace {
         let [urgent, normal] = self.after_round.map(|gap| at + gap);
         self.free_at = [urgent, if self.is_behind { normal } else { last_chance.clamp(urgent, normal) }];
     }
+}
+
+fn plain_call(timing: &Timing) -> Duration {
+    timing.airtime(PLAIN_CALL_BYTES + Terms::BYTES)
 }

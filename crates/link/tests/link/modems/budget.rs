@@ -8,12 +8,14 @@ use super::*;
 fn bowl(profile: Profile, sensors: usize) -> Mesh {
     let mut mesh = Mesh::star(profile, [Role::Post, Role::Sensor], sensors, 0.05);
     (1..sensors).step_by(2).for_each(|sensor| mesh.connect(sensor, sensor + 1, 0.0..FOREVER, 0.05));
-    while mesh.seconds() < frames(profile, 20_000.0) {
+    let have_met = |mesh: &Mesh| mesh.nodes[1..].iter().all(|sensor| sensor.met.len() == 2);
+    // In a large crowd a sensor may beacon only once in the first span, and that beacon may be lost.
+    while mesh.seconds() < frames(profile, if have_met(&mesh) { 20_000.0 } else { 40_000.0 }) {
         mesh.run_until(mesh.seconds() + frames(profile, 20.0));
         mesh.nodes[0].met.clone().into_iter().for_each(|sensor| mesh.set_hops(sensor, 1));
         (1..sensors).step_by(2).for_each(|sensor| mesh.nodes[sensor].link.want(id(sensor + 1), true));
     }
-    assert!(mesh.nodes[1..].iter().all(|sensor| sensor.met.len() == 2));
+    assert!(have_met(&mesh));
     mesh
 }
 
