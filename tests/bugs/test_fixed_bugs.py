@@ -1,7 +1,9 @@
 """Plays the scripts of mended bugs on real processes, and their seeds. All must pass."""
 
+import csv
+
 import pytest
-from listing import BINARY, listed
+from listing import BINARY, ROOT, at_timings, listed
 from playing import play, play_script
 
 
@@ -20,3 +22,30 @@ def test_a_broken_binary_does_not_pass_for_an_open_bug(line):
 def test_a_seed_that_once_failed_passes(seed):
     done = play(BINARY, "sim", "--replay", seed)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/rounds/*.jsonl")), ids=lambda it: it.stem)
+def test_rounds_lose_nothing_at_any_timing(case, tmp_path):
+    for varied in at_timings(case, range(20), tmp_path):
+        done = play(BINARY, "sim", "--replay", varied, "--engine", "rounds")
+        assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
+    """A truck goes between post 1 and the drone, which stands beside sensor 4. It is away as the drone restarts."""
+    visits = [(at, 1, 2) for at in range(0, 7200, 120)] + [(at, 2, 3) for at in range(60, 7200, 120)]
+    files = {
+        "workload.toml": "duration_s = 7200\n[radios.field]\nrate_bps = 2000000\ndelay_ms = 5\nmtu = 1200",
+        "nodes.csv": "node,role,radios,storage_bytes\n"
+        + "".join(f"{n},{role},field,4000000\n" for n, role in enumerate(["post", "truck", "drone", "sensor"], 1)),
+        "contacts.csv": "start_s,end_s,a,b,radio,loss\n0,7200,3,4,field,0\n"
+        + "".join(f"{at},{at + 30},{a},{b},field,0\n" for at, a, b in visits),
+        "traffic.csv": "at_s,from,to,kind,bytes,lifetime_s,count,every_s\n335,4,1,reading,100,86400,5,2",
+        "faults.csv": "at_s,node,fault,for_s,value\n380,3,kill,5,",
+    }
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+    play(BINARY, "sim", tmp_path, "--out", tmp_path / "record")
+    with (tmp_path / "record/events.csv").open() as file:
+        events = [row["event"] for row in csv.DictReader(file)]
+    assert (events.count("accepted"), events.count("delivered")) == (5, 5)

@@ -37,6 +37,9 @@ use crate::station::Station;
 use crate::vigil::Vigil;
 use crate::wire::{CertificateName, Handle, Rank, Seat, ShortTag, Terms};
 
+/// Where calls are close together, one or two that are lost say nothing of the parent.
+const LEAST_SILENCE: Duration = Duration::from_secs(8);
+
 /// What a child asks of the node around it.
 pub trait Host {
     /// Appends one record for the parent, or nothing. Returns whether it is *talk*, which no message waits for.
@@ -201,8 +204,7 @@ impl Child {
 
     /// Before when all that its normal lane had is likely to have arrived. A parent that still calls would have said otherwise.
     pub fn handed_until(&self, station: &Station) -> Instant {
-        let silence = 2 * (self.terms.pace() + station.timing.longest_call());
-        if self.joining.is_none() && station.now < self.vigil.heard_at + silence {
+        if self.joining.is_none() && station.now < self.call_due_by(station) {
             self.emptied_at
         } else {
             self.acknowledged_until
@@ -212,6 +214,11 @@ impl Child {
     /// See [`Meeting::take_trials`].
     pub fn take_trials(&mut self) -> Vec<Trial> {
         self.meeting.as_mut().map(|meeting| meeting.take_trials()).unwrap_or_default()
+    }
+
+    /// When a parent that has anything to answer will have called again, if it is still there.
+    pub fn call_due_by(&self, station: &Station) -> Instant {
+        self.vigil.heard_at + (self.terms.pace() + 2 * station.timing.longest_call()).max(LEAST_SILENCE)
     }
 
     /// The bytes of the normal lane that wait for a turn.

@@ -167,7 +167,10 @@ impl Child {
     }
 
     fn fail(&mut self, station: &mut Station) {
-        station.handle_outcome(false);
+        // A parent that stays silent may be gone, which says nothing of the channel.
+        if self.vigil.is_heard() {
+            station.handle_outcome(false);
+        }
         self.asking.asked = None;
         self.asking.failed = Some(self.asking.window);
         self.vigil.handle_failure(self.sent_at);

@@ -47,10 +47,11 @@ pub struct Inspector {
 }
 
 impl Inspector {
-    pub fn new(script: &Arc<Script>, tuning: Tuning) -> Self {
+    pub fn new(script: &Arc<Script>, tuning: Tuning, demands_second_disks: bool) -> Self {
         let workload = &script.workload;
         let pieces: u64 = workload.messages().map(|sent| piece_count(sent.bytes)).sum();
-        let every_step = (1..=SMALL_RUN_PIECES).contains(&pieces) && workload.nodes.len() <= SMALL_RUN_NODES;
+        let is_small = (1..=SMALL_RUN_PIECES).contains(&pieces) && workload.nodes.len() <= SMALL_RUN_NODES;
+        let every_step = is_small || demands_second_disks && (1..=CLOSELY_CHECKED_PIECES).contains(&pieces);
         let round_gap_s = LEAST_ROUND_GAP_S.max(workload.duration_s / ROUNDS);
         Self {
             script: Arc::clone(script),

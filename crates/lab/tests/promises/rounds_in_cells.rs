@@ -67,6 +67,42 @@ fn assert_on_time_from(from_s: f64, waits: &[(f64, f64)]) {
     assert!(waits.len() > 100 && late * 100 <= waits.len(), "{late} of {} are late", waits.len());
 }
 
+/// Every reading must be on a second disk within 30 s, although the post is not there to take it.
+fn assert_second_disks_when_the_post_dies(sensors: u32, radio: (u64, f64), duty_cycle: f64) {
+    for (seed, at_s) in [(1, 600.0), (2, 611.0), (3, 622.0)] {
+        let death = Fault { at_s, node: POST, kind: FaultKind::Kill, for_s: 200.0, value: 0.0 };
+        let mut workload = Workload { seed, faults: vec![death], ..cell(sensors, true, radio, duty_cycle) };
+        workload.traffic.iter_mut().for_each(|row| (row.at_s, row.count) = (row.at_s + 300.0, 16));
+        let (script, tuning) =
+            (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
+        let options = Options { tuning, demands_second_disks: true, ..Options::default() };
+        let mut mesh = Mesh::new(Arc::clone(&script), options).unwrap();
+        mesh.run_until(script.workload.duration_s).unwrap();
+        let (record, mut inside) = mesh.finish().unwrap();
+        inside.demands_second_disks = true;
+        let summary = Summary::new(&script, &record, Some(&inside));
+        assert!(summary.verdicts.iter().all(|one| one.kept || one.promise == Promise::Prompt), "{summary}");
+    }
+}
+
+#[test]
+fn readings_get_their_second_disks_in_time_when_a_post_dies() {
+    assert_second_disks_when_the_post_dies(12, SUB_GHZ, 1.0);
+}
+
+#[test]
+fn so_they_do_under_a_duty_cycle() {
+    assert_second_disks_when_the_post_dies(4, LORA, 0.1);
+    assert_second_disks_when_the_post_dies(30, SUB_GHZ, 0.01);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "second copy late")]
+fn so_they_do_in_a_lora_camp_of_thirty() {
+    assert_second_disks_when_the_post_dies(30, LORA, 0.1);
+}
+
 #[test]
 fn a_lora_post_at_one_percent_serves_twelve() {
     assert_on_time_from(HALFWAY_S, &play(cell(12, false, LORA, 0.01)));

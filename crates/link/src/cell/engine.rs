@@ -126,6 +126,7 @@ impl ModemEngine for Cell {
         let limit = self.children.get(&peer).map_or_else(|| self.parent.frame_limit(peer), Child::frame_limit);
         Some(LinkReport {
             handed_until: self.children.get(&peer).map(|child| child.handed_until(&self.station)),
+            call_due_by: self.children.get(&peer).map(|child| child.call_due_by(&self.station)),
             radio: self.radio,
             loss: reception.loss(),
             frame_limit: limit.filter(|limit| *limit < self.station.timing.frame_bytes),

@@ -140,8 +140,9 @@ impl Cell {
     /// back is mostly second copies of what is in that queue, and would only lengthen it.
     pub(super) fn yields_for(&self, peer: NodeId) -> Duration {
         let is_nearer = |node: &NodeId| self.neighbours.is_nearer(*node, self.depth);
-        let uplinks =
-            self.children.iter().filter(|(node, child)| is_nearer(node) && self.is_calling(child) && !is_nearer(&peer));
+        let uplinks = self.children.iter().filter(|(node, child)| {
+            is_nearer(node) && self.station.now < child.call_due_by(&self.station) && !is_nearer(&peer)
+        });
         let gathering = if self.lender().is_some() { GATHERING } else { Duration::ZERO };
         uplinks
             .map(|(_, child)| (2 * (child.terms().wait() + child.terms().pace())).min(LONGEST_YIELD) + gathering)

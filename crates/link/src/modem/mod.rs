@@ -269,6 +269,7 @@ impl Modem {
         let meeting = self.meetings.get(&peer)?;
         Some(LinkReport {
             handed_until: None,
+            call_due_by: None,
             radio: self.radio,
             loss: meeting.price.loss,
             frame_limit: meeting.exchange.length.limit(),

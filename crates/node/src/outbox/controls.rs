@@ -47,6 +47,7 @@ impl Source<'_> {
     }
 
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
+        tracing::trace!(%to, ?control, "sending");
         let cancels_for = control.cancels_for();
         let (lifetime, mirrors) = match control {
             // A cancellation must outlive its source's disk, and last as long as what it cancels.

@@ -246,11 +246,10 @@ impl Source<'_> {
         }
     }
 
-    /// Whether a question about all of an awaited message waits for a route. Another would only wait beside it.
+    /// Whether a question about all of an awaited message has yet to arrive. Another would only wait beside it.
     pub(super) fn has_question_waiting(&mut self, id: MessageId) -> bool {
         let pieces = self.outbox.fates.awaiting(id).map(|one| one.pieces());
-        self.io.mesh.router().route(id.flow.destination).is_none()
-            && pieces.is_some_and(|pieces| self.questions_about(id.flow, id.flow.destination).1.covers(pieces))
+        pieces.is_some_and(|pieces| self.questions_about(id.flow, id.flow.destination).1.covers(pieces))
     }
 
     /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.

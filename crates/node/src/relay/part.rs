@@ -94,6 +94,8 @@ pub struct RelayPart {
     pub(super) rests: u8,
     pub(super) exchanges: Vec<Exchange>,
     pub(super) absences: Vec<Absence>,
+    /// A next hop in rounds had custody of these when it was lost. No more of them get a mirror before that time.
+    pub(super) left_behind: DatedRanges,
     pub(super) keeping: NoteSlot,
     pub(super) lingers_until: Option<Instant>,
     pub(super) alarm: Option<Instant>,
@@ -166,6 +168,7 @@ impl RelayPart {
             &mut self.spent.pieces,
             &mut self.no_share,
             &mut self.outdated,
+            &mut self.left_behind.pieces,
             &mut self.disowned.pieces,
         ];
         marks.into_iter().chain(hints).for_each(|set| set.subtract(removed));

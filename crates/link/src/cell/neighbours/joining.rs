@@ -81,12 +81,17 @@ impl Cell {
             (Some(best), Some((present, false))) if best.depth_offered() < present.depth_offered() => {
                 (Some(best), Some(present))
             }
-            (_, Some((present, false))) if !self.has_use_for(present, depth) => (best, Some(present)),
+            (_, Some((present, false))) if !self.has_use_for(present, depth) && self.standby_at().is_none() => {
+                (best, Some(present))
+            }
             (_, Some(_)) => (None, None),
             (best, None) => (best, None),
         };
         let (best, attempt) = (best.map(|it| it.party.node), attempt.map(|it| it.party.node));
         self.joins_reviewed_at = reviewed_at;
+        if best.is_none() && self.children.values().all(Child::is_met) {
+            self.review_standby();
+        }
         attempt.into_iter().for_each(|node| _ = self.children.remove(&node));
         best.into_iter().for_each(|node| self.join(node));
     }
@@ -130,7 +135,7 @@ impl Cell {
             && !self.parent.is_joining(node)
     }
 
-    fn join(&mut self, node: NodeId) {
+    pub(super) fn join(&mut self, node: NodeId) {
         let neighbour = &self.neighbours.all[&node];
         if (self.station.role == Role::Sensor, self.depth) < (neighbour.role == Role::Sensor, neighbour.depth) {
             let certificate = self.neighbours.certificate(node, &self.identity).map(Wire::to_bytes);

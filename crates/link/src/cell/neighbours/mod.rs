@@ -15,6 +15,7 @@ mod joining;
 mod liveness;
 mod lull;
 pub mod price;
+mod standby;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -128,6 +128,7 @@ impl Meeting {
         let quality = radios[self.send_radio].links.get(peer);
         LinkReport {
             handed_until: None,
+            call_due_by: None,
             radio: self.send_radio,
             heard_at,
             is_poor: radios[self.send_radio].cost_to(peer) > 3 * radios[self.send_radio].channel.cost(0.0),
