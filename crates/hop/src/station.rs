@@ -14,6 +14,7 @@ use crate::timing::{LAG, Timing, steps_in};
 use crate::wire::{CALL, Handle, Hold, JOIN};
 
 const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
+const RUSH_REMEMBERED: Duration = Duration::from_secs(120);
 const LONGEST_LAG: Duration = Duration::from_secs(2);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
@@ -53,6 +54,8 @@ pub struct Station {
     /// Until then it has kept the floor for a reply of its own, for which nobody else has waited.
     pub kept_until: Instant,
     pub may_sleep: bool,
+    /// When it last heard a cast, or a reveille.
+    pub rush_heard_at: Option<Instant>,
     /// Its radio may have been off until then, so a call that it has missed says nothing of the link.
     pub listens_since: Instant,
     lag_raised_at: Instant,
@@ -79,6 +82,7 @@ impl Station {
             last_sent: Default::default(),
             kept_until: now,
             may_sleep: false,
+            rush_heard_at: None,
             listens_since: now,
             lag_raised_at: now,
             rival_heard_at: None,
@@ -124,6 +128,13 @@ impl Station {
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.
     pub fn is_amid_rivals(&self) -> bool {
         self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) && self.floor.is_contended(self.now)
+    }
+
+    /// How busy the channel is when this node uses it, in thousandths. The load leaves out casts, and is an average over
+    /// time in which sleepers are silent, though they then all speak in one window.
+    pub fn crowding(&self) -> u32 {
+        let is_rushed = self.may_sleep || self.rush_heard_at.is_some_and(|at| self.now < at + RUSH_REMEMBERED);
+        if is_rushed { 1000 } else { self.floor.load(self.now) }
     }
 
     /// Takes the length of a round that another node has announced or asked for.

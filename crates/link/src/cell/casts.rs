@@ -38,6 +38,7 @@ impl Cell {
     pub(super) fn handle_cast_sent(&mut self, bytes: usize) {
         self.station.send(bytes, Duration::ZERO);
         if self.avoids_casts() {
+            self.station.rush_heard_at = Some(self.station.now);
             self.station.floor.leave_out(self.station.timing.airtime(bytes));
         }
     }

@@ -27,6 +27,7 @@ impl Cell {
         let (now, bytes) = (self.station.now, datagram.len());
         let airtime = self.station.timing.airtime(bytes.min(self.spec.mtu));
         if datagram.first() == Some(&CAST) && self.avoids_casts() {
+            self.station.rush_heard_at = Some(now);
             return self.station.floor.hear_aside(now, airtime);
         }
         self.station.floor.hear(now, airtime);
@@ -242,7 +243,7 @@ impl Cell {
 
     fn follow_price(&mut self, peer: NodeId) {
         if let Some((child, neighbour)) = self.children.get_mut(&peer).zip(self.neighbours.all.get_mut(&peer)) {
-            let load = self.station.floor.load(self.station.now);
+            let load = self.station.crowding();
             child.take_trials().into_iter().for_each(|trial| neighbour.reception.count_trial(trial, load));
         }
         let cost = self.cost_to(peer);

@@ -129,6 +129,7 @@ impl Cell {
 
     pub(super) fn follow_reveille(&mut self, hearing: &Hearing) {
         let (now, node) = (self.station.now, hearing.from);
+        self.station.rush_heard_at = Some(now);
         if let Some(neighbour) = self.neighbours.all.get_mut(&node)
             && neighbour.party.incarnation == hearing.incarnation
         {

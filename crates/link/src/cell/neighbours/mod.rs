@@ -177,7 +177,7 @@ impl Neighbours {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
                 ..=0 => {}
                 _ if at < station.listens_since => {}
-                step => neighbour.reception.count(step as u32 - 1, bytes, station.floor.load(now)),
+                step => neighbour.reception.count(step as u32 - 1, bytes, station.crowding()),
             }
         }
         let depth = if now < self.lost.1 && call.depth > self.lost.0 { CUT_OFF } else { call.depth };
