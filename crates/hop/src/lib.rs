@@ -10,7 +10,7 @@
 //! | `wire` | the layout of calls, joins and frames |
 //! | `meeting`, `ditto` | either end of a meeting: its lanes, what is in flight, and the record that need not be spelled out |
 //! | `vigil` | when silence calls for a probe, and when it ends a meeting |
-//! | `timing`, `floor`, `station` | a modem's times, when its channel is open, and all that its parent and children share |
+//! | `timing`, `floor`, `busy`, `station` | a modem's times, when its channel is open, and all that its parent and children share |
 //! | `duty` | the airtime that a duty cycle leaves |
 //! | `child` | the child's side of rounds |
 
@@ -20,6 +20,7 @@ extern crate alloc;
 #[cfg(test)]
 extern crate std;
 
+mod busy;
 pub mod child;
 pub mod cipher;
 pub mod ditto;

@@ -6,6 +6,7 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::busy::Busy;
 use crate::floor::{Floor, Ticket};
 use crate::handshake::Own;
 use crate::lane::Lane;
@@ -32,6 +33,7 @@ pub struct Station {
     pub handle: Handle,
     pub timing: Timing,
     pub floor: Floor,
+    busy: Busy,
     pub call_seal: CallSeal,
     pub join_seal: CallSeal,
     /// The latest time that the caller has given.
@@ -71,6 +73,7 @@ impl Station {
             handle: handle_of(&fleet_key, own.party.node),
             timing,
             floor: Floor::new(timing.slot(), now),
+            busy: Busy::default(),
             call_seal: CallSeal::of_kind(&fleet_key, CALL, timing.frame_bytes),
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
@@ -152,6 +155,18 @@ impl Station {
         // Others use the air while it waits for an erratic modem.
         self.floor.leave_out(follows.min(2 * (self.timing.guard() - self.timing.margin())));
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
+        self.count_busy(self.sending_until, airtime);
+    }
+
+    /// Counts a datagram that `ends` then. Nothing begins in open time until the radio has room for a frame.
+    pub fn count_busy(&mut self, ends: Instant, airtime: Duration) {
+        self.busy.count(ends, airtime);
+        self.floor.close(self.now, self.busy.has_room_at(self.timing.frame()));
+    }
+
+    /// Whether it can send so many bytes now, and keep its radio under 90%. No parent knows all that its child hears.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.busy.has_room_at(self.timing.airtime(bytes)) <= self.now
     }
 
     /// A datagram of this `airtime` has been heard. If this node took its modem to be sending meanwhile, that was in fact waiting

@@ -7,11 +7,12 @@ use embermesh_bundle::Instant;
 
 use super::need::{NOTE_BYTES, need_for};
 use super::{Child, Host, Turn};
+use crate::handshake::HANDSHAKE_BYTES;
 use crate::lane::Lane;
 use crate::meeting::PLACING_BYTES;
 use crate::station::Station;
 use crate::timing::PAUSE;
-use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, KNOCK_BYTES, Need, Note, RIDER_BYTES, Rank};
+use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, JOIN_BYTES, KNOCK_BYTES, Need, Note, RIDER_BYTES, Rank};
 
 /// A turn whose time is further past, as after a pause, would spoil the next.
 const LATEST: Duration = Duration::from_millis(20);
@@ -38,10 +39,12 @@ impl Child {
         // Two parents that cannot hear each other may have given it the same time.
         let is_sending = !turn.is_begun && now < station.sending_until;
         let is_hushed = self.hushed.is_some_and(|hushed| now < hushed.silent_until);
+        let least = if self.joining.is_some() { JOIN_BYTES + HANDSHAKE_BYTES } else { KNOCK_BYTES };
         if is_sending
             || is_hushed
             || now > turn.at + LATEST
-            || now < host.affords_at(Lane::Urgent, timing.airtime(KNOCK_BYTES))
+            || !station.has_room_for(turn.bytes.min(timing.frame_bytes))
+            || now < host.affords_at(Lane::Urgent, timing.airtime(least))
         {
             return None;
         }

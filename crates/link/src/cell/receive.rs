@@ -26,6 +26,7 @@ impl Cell {
     pub(super) fn receive(&mut self, from: SocketAddr, datagram: &mut [u8]) {
         let (now, bytes) = (self.station.now, datagram.len());
         let airtime = self.station.timing.airtime(bytes.min(self.spec.mtu));
+        self.station.count_busy(now, airtime);
         if datagram.first() == Some(&CAST) && self.avoids_casts() {
             self.station.rush_heard_at = Some(now);
             return self.station.floor.hear_aside(now, airtime);

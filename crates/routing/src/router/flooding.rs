@@ -20,6 +20,7 @@ const BATCH: Duration = Duration::from_millis(80);
 const HUBS_FIRST_MS: [u16; 2] = [250, 2000];
 /// How often at most a node looks for better routes than those that it has.
 const DOUBTS_APART: Duration = Duration::from_secs(30);
+const GREETS_WITHIN: Duration = Duration::from_secs(3);
 /// A carrier that has begun no meeting for this long has stopped.
 const MOVING_FOR: Duration = Duration::from_secs(30);
 
@@ -141,13 +142,19 @@ impl Router {
     /// Answers the lookups that a gradient has come for, and passes on the rest.
     pub(super) fn spread_lookups(&mut self, now: Instant) {
         let outlets = Outlets::new(self.role, &self.neighbours, &self.gradients, self.me);
-        let (mut found, mut asks) = (Vec::new(), Vec::new());
+        let (mut found, mut asks, is_on_modems) = (Vec::new(), Vec::new(), self.is_on_modems());
         for (key, pending) in self.lookups.standing(now) {
             if self.is_sure_of(key.destination) && !pending.askers.contains(&self.me) {
                 found.push(key.destination);
                 if !self.pays_to_reach(key.destination) {
                     continue;
                 }
+            }
+            // A neighbour advertises itself as a meeting begins, which on a modem takes a few frames.
+            let greeted_at = self.neighbours.get(&key.destination).map(|one| one.met_at + GREETS_WITHIN);
+            if let Some(at) = greeted_at.filter(|at| is_on_modems && now < *at) {
+                at.bring_forward(&mut self.spread_at);
+                continue;
             }
             let (peers, hubs_only) = outlets.next_for(key, pending, now);
             asks.extend(peers.into_iter().map(|peer| (peer, key, hubs_only)));
