@@ -915,3 +915,9 @@ A second reader, who ran nothing, found the script as strict, and the quarantine
 | --- | --- |
 | The link tests' `bowl` goes on for up to 40,000 frames, in place of 20,000, if some pairs have yet to meet. | **Looser in its set-up only.** Among 200, a sensor beacons about every 13,000 frames, so half have one beacon in the first span, and about one in a hundred of those is lost. A trace showed one collide with a reply of the post's, 1 ms apart. What the tests then measure is the same. |
 | `a_grid_of_sixty_recovers_from_its_cold_start` must pass again. | Stricter. |
+
+## The hush is only for crowds
+
+`sensors_leave_the_channel_to_a_passing_drone_and_not_to_one_that_stays` had four sensors, which are [no longer hushed](rounds-among-carriers.md). It is now
+`a_dense_island_leaves_the_channel...`, whose two busy sensors also hear four idle ones, with the same three limits. The old mesh has a test of its own, which demands that its lanes
+stay open. No second reader has checked this yet.

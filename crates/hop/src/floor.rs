@@ -9,6 +9,7 @@ use core::time::Duration;
 use embermesh_bundle::Instant;
 
 use crate::timing::steps_in;
+use crate::wire::Handle;
 
 /// The load is averaged over about this long.
 const LOAD_SPAN: Duration = Duration::from_secs(16);
@@ -18,6 +19,8 @@ const CONTENTION_REMEMBERED: Duration = Duration::from_secs(60);
 const BURST: Duration = Duration::from_millis(200);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 const CONTENDED: Duration = Duration::from_secs(4);
+/// The reservations of so many cells are told apart.
+const CELLS: usize = 4;
 
 /// A reading of the clock of open time.
 #[derive(Clone, Copy, Debug)]
@@ -32,9 +35,8 @@ pub struct Floor {
     shut: Range<Instant>,
     /// When all that has been sent and heard will have had its rest.
     eased_at: Instant,
-    /// Until then somebody has it. After that it is only resting.
-    held_until: Instant,
-    yielded_until: Instant,
+    /// Until when the cells of these parents have it. After that it is only resting.
+    held: [(Handle, Instant); CELLS],
     /// The time for which it has lately been taken, as of `counted_at`.
     taken: Duration,
     counted_at: Instant,
@@ -52,8 +54,7 @@ impl Floor {
             open_from: now,
             shut: now..now,
             eased_at: now,
-            held_until: now,
-            yielded_until: now,
+            held: [(0, now); CELLS],
             taken: Duration::ZERO,
             counted_at: now,
             contended_until: now,
@@ -72,21 +73,21 @@ impl Floor {
         self.open_from.max(self.shut.end)
     }
 
-    /// Takes the floor for somebody. Slots are then counted from `until`, so that all who heard of it agree on them.
-    pub fn reserve(&mut self, now: Instant, until: Instant) {
-        self.held_until = self.held_until.max(until);
+    /// Takes the floor for the cell of a `parent`. Slots are then counted from `until`, so that all who heard of it agree on them.
+    pub fn reserve(&mut self, parent: Handle, now: Instant, until: Instant) {
+        let held = self.held.iter_mut().min_by_key(|(holder, until)| (*holder != parent, *until));
+        held.into_iter().for_each(|held| *held = (parent, held.1.max(until)));
         self.close(now, until);
     }
 
-    /// The same, for another node's round, which this node's own does not [`amend`](Self::amend).
-    pub fn yield_until(&mut self, now: Instant, until: Instant) {
-        self.yielded_until = self.yielded_until.max(until);
-        self.reserve(now, until);
+    /// Until when the cell of a `parent` has it.
+    pub fn held_until(&self, parent: Handle) -> Instant {
+        self.held.iter().find(|(holder, _)| *holder == parent).map_or(Instant::ZERO, |(_, until)| *until)
     }
 
     /// Whether somebody has it or is about to, or it needs a long rest. Otherwise an answer may go, though it is not open.
     pub fn is_held(&self, now: Instant) -> bool {
-        now < self.held_until || self.shut.contains(&now) || now + BURST / 2 < self.open_from
+        self.held.iter().any(|(_, until)| now < *until) || self.shut.contains(&now) || now + BURST / 2 < self.open_from
     }
 
     /// Lets nothing but an answer begin before `until`.
@@ -97,22 +98,15 @@ impl Floor {
         }
     }
 
-    /// The round that has the floor turns out to end at another time.
-    pub fn amend(&mut self, now: Instant, until: Instant) {
-        let until = until.max(self.yielded_until);
-        self.reserve(now, until);
-        self.open_from = self.open_from.min(until.max(now));
-        self.held_until = self.held_until.min(self.open_from);
-    }
-
-    /// What had the floor `until` then is over early. Nothing changes if it has since been taken for longer.
-    pub fn release(&mut self, now: Instant, until: Instant) {
-        if now < until && until == self.held_until && until == self.open_from {
-            self.yielded_until = if self.yielded_until == until { now } else { self.yielded_until };
-            self.leave_out(until - now.max(self.yielded_until));
-            self.amend(now, now);
-            self.close(now, now + (self.eased_at - now).saturating_sub(BURST));
+    /// The round of a `parent` turns out to end at another time. Other cells keep what they have reserved.
+    pub fn amend(&mut self, parent: Handle, now: Instant, until: Instant) {
+        if self.held_until(parent) <= until.max(now) {
+            return self.reserve(parent, now, until);
         }
+        self.held.iter_mut().filter(|(holder, _)| *holder == parent).for_each(|held| held.1 = until);
+        let open_from = self.held.iter().map(|(_, until)| *until).fold(self.rested_at(now), Instant::max);
+        self.leave_out(self.open_from - open_from);
+        self.open_from = self.open_from.min(open_from);
     }
 
     pub fn expect_call(&mut self, now: Instant, during: Range<Instant>) {
@@ -159,7 +153,7 @@ impl Floor {
         (self.aired, self.aired_at) = (faded(self.aired, now - self.aired_at) + span, now);
         // Datagrams that were held up arrive in a bunch, and must not run up a long rest.
         self.eased_at = self.eased_at.clamp(began, now + LONGEST_REST) + span;
-        self.close(now, now + (self.eased_at - now).saturating_sub(BURST));
+        self.close(now, self.rested_at(now));
     }
 
     /// The thousandths of the time for which it has lately been taken.
@@ -184,6 +178,10 @@ impl Floor {
     /// The same, or it has been of late. A channel that is full has lulls, in which many have backed off.
     pub fn was_contended(&self, now: Instant) -> bool {
         now < self.contended_until
+    }
+
+    fn rested_at(&self, now: Instant) -> Instant {
+        now + (self.eased_at - now).saturating_sub(BURST)
     }
 
     fn reading(&self, now: Instant) -> Duration {
@@ -218,10 +216,12 @@ mod tests {
     #[test]
     fn a_round_that_ends_early_leaves_another_cells_its_time() {
         let mut floor = Floor::new(Duration::from_millis(10), at(0));
-        floor.reserve(at(0), at(900));
-        floor.yield_until(at(50), at(600));
-        floor.amend(at(100), at(100));
+        floor.reserve(1, at(0), at(900));
+        floor.reserve(2, at(50), at(600));
+        floor.amend(1, at(100), at(100));
         assert_eq!(floor.free_at(), at(600));
+        floor.amend(2, at(200), at(250));
+        assert_eq!((floor.free_at(), floor.load(at(250))), (at(250), 15));
     }
 
     fn at(ms: u64) -> Instant {
@@ -232,7 +232,7 @@ mod tests {
     fn a_ticket_waits_out_rounds_and_expected_calls() {
         let (mut floor, ticket) = (Floor::new(Duration::from_millis(10), at(0)), Ticket(Duration::from_millis(100)));
         assert_eq!(floor.time_of(ticket, at(0)), at(100));
-        floor.reserve(at(35), at(1000));
+        floor.reserve(1, at(35), at(1000));
         assert_eq!(floor.time_of(ticket, at(35)), at(1060));
         floor.expect_call(at(35), at(1020)..at(1500));
         assert_eq!([500, 1200, 1510].map(|now| floor.time_of(ticket, at(now))), [at(1540); 3]);

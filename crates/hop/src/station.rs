@@ -51,8 +51,8 @@ pub struct Station {
     pub backlog_heard_at: Option<Instant>,
     /// When its last datagram will have left.
     pub sending_until: Instant,
-    /// The airtime of that, and what was to follow it.
-    last_sent: (Duration, Duration),
+    /// Its cell and airtime, and what was to follow it.
+    last_sent: (Handle, Duration, Duration),
     /// Until then it has kept the floor for a reply of its own, for which nobody else has waited.
     pub kept_until: Instant,
     pub may_sleep: bool,
@@ -123,9 +123,11 @@ impl Station {
     }
 
     /// The answer to a first try has taken this long, airtime apart. Most late answers have only waited for the floor, and any
-    /// prompt one shows that the modems are not to blame.
+    /// prompt one shows that the modems are not to blame. But just after a late one, it may be the answer to an earlier try.
     pub fn handle_round_trip(&mut self, time: Duration) {
-        self.timing.lag = (time * 9 / 8).clamp(LAG, self.timing.lag);
+        if self.now - self.lag_raised_at > 3 * self.timing.lag {
+            self.timing.lag = (time * 9 / 8).clamp(LAG, self.timing.lag);
+        }
     }
 
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.
@@ -149,9 +151,14 @@ impl Station {
 
     /// Keeps the floor for a datagram that is being handed over, and for what `follows` it.
     pub fn send(&mut self, bytes: usize, follows: Duration) {
+        self.send_in(self.handle, bytes, follows);
+    }
+
+    /// The same in the cell of the parent with this handle, whose next call ends the wait.
+    pub fn send_in(&mut self, cell: Handle, bytes: usize, follows: Duration) {
         let airtime = self.timing.airtime(bytes);
-        (self.sending_until, self.last_sent) = (self.now + airtime, (airtime, follows));
-        self.floor.reserve(self.now, self.now + airtime + follows);
+        (self.sending_until, self.last_sent) = (self.now + airtime, (cell, airtime, follows));
+        self.floor.reserve(cell, self.now, self.now + airtime + follows);
         // Others use the air while it waits for an erratic modem.
         self.floor.leave_out(follows.min(2 * (self.timing.guard() - self.timing.margin())));
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
@@ -172,11 +179,11 @@ impl Station {
     /// A datagram of this `airtime` has been heard. If this node took its modem to be sending meanwhile, that was in fact waiting
     /// for quiet. Returns when its own was to have left, and how much later it will.
     pub fn notice_delay(&mut self, airtime: Duration) -> Option<(Instant, Duration)> {
-        let ((own, follows), now, until) = (self.last_sent, self.now, self.sending_until);
+        let ((cell, own, follows), now, until) = (self.last_sent, self.now, self.sending_until);
         let was_held = now < until + airtime && until + LAG / 2 < now + own && !self.timing.is_erratic();
         was_held.then(|| {
             self.sending_until = now + own;
-            self.floor.reserve(now, now + own + follows);
+            self.floor.reserve(cell, now, now + own + follows);
             (until, now + own - until)
         })
     }

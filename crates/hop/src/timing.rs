@@ -48,9 +48,9 @@ impl Timing {
         steps_in(LONGEST_BURST, self.frame()).clamp(1, MOST_FRAMES)
     }
 
-    /// From one call of a round's tail to the next.
+    /// From one call of a round's tail to the next. The modem's queue evens out its pauses.
     pub fn stride(&self) -> Duration {
-        self.frame() + PAUSE.max(self.frame() / 7)
+        self.frame() + (PAUSE * 5 / 8).max(self.frame() / 7)
     }
 
     /// The least that keeps one turn from running into the next.
@@ -97,9 +97,14 @@ impl Timing {
         SYNC + self.margin() + self.airtime(PLAIN_CALL_BYTES + KNOCK_BYTES)
     }
 
+    /// The same for a call that may have data too, as far as that takes no longer than another exchange would.
+    pub fn ample_answer(&self) -> Duration {
+        self.answer() + self.frame().min(LAG) * 3 / 4
+    }
+
     /// From the arrival of a knock for so many bytes to that of the first frame in its turn, if that is given at once.
     pub fn first_frame_within(&self, bytes: usize) -> Duration {
-        self.answer() + LAG + self.airtime(bytes.min(self.frame_bytes))
+        self.ample_answer() + LAG + self.airtime(bytes.min(self.frame_bytes))
     }
 
     /// The longest from when a call is due until it has arrived.

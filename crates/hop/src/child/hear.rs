@@ -30,9 +30,9 @@ impl Child {
                 (call.from, self.met.filter(|(party, _)| *party == call.from).map(|(_, seat)| seat));
             self.joining.take_if(|_| self.seat.is_some());
         }
+        let is_in_tail = call.terms.is_behind && self.terms.tail.get() > call.terms.tail.get();
         (self.terms, self.parents_role, self.turn) = (call.terms, call.role, None);
         self.vigil.hear(now);
-        station.floor.release(now, self.held_until);
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
         let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
@@ -44,6 +44,10 @@ impl Child {
             }
             None if welcome.is_some() => self.await_turn(station),
             None => self.hear_no_answer(call, bytes, station),
+        }
+        if is_in_tail && !call.terms.books && entry.is_some_and(|entry| entry.turn.is_none()) {
+            // A turn for the acknowledgement is coming. The gap until then is for this node's other meetings.
+            self.promised = Some((now, Rank::Urgent));
         }
         if was_waiting && !self.asking.is_waiting() && !self.asking.has_failed() {
             station.handle_outcome(true);
@@ -75,6 +79,7 @@ impl Child {
                 may_lend: true,
                 round_ends,
                 is_exchange: call.is_exchange(),
+                is_last: !call.terms.books && now + turn.end + call.terms.tail(&station.timing) == round_ends,
             });
         }
         // A parent that invites a child which it has met has forgotten that.

@@ -99,8 +99,6 @@ pub struct Child {
     /// When its last frame was handed over, and when that had left.
     sent_at: Instant,
     left_at: Instant,
-    /// Until when it has kept the floor for the answer.
-    held_until: Instant,
     sent_name: Option<ShortTag>,
     /// When a turn last emptied its normal lane, unless some of that has been lost. The same for what is acknowledged.
     emptied_at: Instant,
@@ -146,6 +144,8 @@ struct Turn {
     round_ends: Instant,
     /// See [`Call::is_exchange`](crate::wire::Call::is_exchange).
     is_exchange: bool,
+    /// No other follows it and nobody has booked, so the round goes on as soon as its last frame has come.
+    is_last: bool,
 }
 
 impl Child {
@@ -167,7 +167,6 @@ impl Child {
 
             sent_at: station.now,
             left_at: station.now,
-            held_until: station.now,
             sent_name: None,
             emptied_at: Instant::ZERO,
             acknowledged_until: Instant::ZERO,

@@ -30,6 +30,7 @@ pub struct Opening {
     pub round_ends: Option<Instant>,
     /// It is to be answered at once.
     is_answered: bool,
+    is_last: bool,
 }
 
 impl Child {
@@ -63,6 +64,7 @@ impl Child {
             is_reply: turn.is_reply && !turn.is_begun,
             round_ends: Some(turn.round_ends),
             is_answered: turn.is_exchange,
+            is_last: turn.is_last,
         };
         let (datagram, need) = if self.joining.is_some() {
             self.write_join(opening, station, host)?
@@ -92,8 +94,14 @@ impl Child {
         let urgent = self.meeting.as_ref().map_or(0, |it| it.waiting(Lane::Urgent));
         let most = if urgent > 0 && self.terms.books { KNOCK_BYTES + PLACING_BYTES + urgent } else { usize::MAX };
         let bytes = if is_bold { self.frame_bytes(station).min(most) } else { 0 };
-        let opening =
-            Opening { bytes, later_bytes: 0, is_reply: false, round_ends: None, is_answered: !self.terms.books };
+        let opening = Opening {
+            bytes,
+            later_bytes: 0,
+            is_reply: false,
+            round_ends: None,
+            is_answered: !self.terms.books,
+            is_last: false,
+        };
         if self.joining.is_some() {
             return self.write_join(opening, station, host);
         }
@@ -167,8 +175,11 @@ impl Child {
         let goes_on = goes_on && is_ready;
         let rides = opening.is_reply && need.is_none() && !had_flights && sent <= overhead + RIDER_BYTES;
         self.has_rider = if cut.is_empty() { self.has_rider } else { rides };
-        let is_answered = opening.is_answered && !goes_on && !rides;
-        let hold = self.hold(Opening { is_answered, ..opening }, sent, asked, station);
+        let opening = Opening { is_answered: opening.is_answered && !goes_on && !rides, ..opening };
+        let hold = match opening.is_last && !goes_on {
+            true => self.end_round(opening, (sent, asked), !cut.is_empty() && !rides, station),
+            false => self.hold(opening, sent, asked, station),
+        };
         let note = Note {
             need,
             rides: rides && !cut.is_empty(),
@@ -194,12 +205,38 @@ impl Child {
         })
     }
 
+    /// Gives back what is left of the last turn, after a frame of so many bytes. Returns that frame's hold, which covers any
+    /// tail, or else an answer that will come at once.
+    fn end_round(
+        &self,
+        opening: Opening,
+        (bytes, asked): (usize, usize),
+        has_data: bool,
+        station: &mut Station,
+    ) -> Hold {
+        let (now, timing) = (station.now, station.timing);
+        let gap = timing.slot() * self.terms.gap.get();
+        // A long gap is for other cells, this node's too.
+        let is_prompt = gap < timing.first_frame_within(0);
+        let follows = match self.terms.tail(&timing) {
+            Duration::ZERO if opening.is_answered && (is_prompt || asked == 0) => {
+                timing.hold_step() * self.hold(opening, bytes, asked, station).into()
+            }
+            Duration::ZERO if is_prompt && (has_data || asked > 0) => gap + timing.ample_answer(),
+            tail => tail,
+        };
+        // The frames before this one may still be in the modem.
+        let queued = if now <= self.left_at { 3 * PAUSE } else { Duration::ZERO };
+        let lag = if follows.is_zero() { Duration::ZERO } else { timing.lag };
+        station.floor.amend(self.parents_handle, now, now + queued + timing.airtime(bytes) + lag + follows);
+        station.hold_for(follows)
+    }
+
     pub(super) fn note_sent(&mut self, datagram: &[u8], hold: Hold, station: &mut Station) {
         (self.sent_at, self.sent_name) = (station.now, Some(FrameHead::name(datagram)));
         self.left_at = station.now + station.timing.airtime(datagram.len());
         let awaits_answer = hold > 0 && (!self.terms.books || station.floor.free_at() <= station.now);
         let follows = if awaits_answer { station.timing.lag + station.timing.answer() } else { Duration::ZERO };
-        station.send(datagram.len(), follows);
-        self.held_until = self.left_at + follows;
+        station.send_in(self.parents_handle, datagram.len(), follows);
     }
 }

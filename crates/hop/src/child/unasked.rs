@@ -161,7 +161,7 @@ impl Child {
     /// See [`Station::notice_delay`].
     pub fn handle_delay(&mut self, left_at: Instant, delay: Duration) {
         if self.left_at == left_at {
-            (self.left_at, self.held_until) = (left_at + delay, self.held_until + delay);
+            self.left_at = left_at + delay;
             self.asking.asked.iter_mut().for_each(|(at, _)| *at += delay);
         }
     }

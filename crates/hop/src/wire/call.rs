@@ -42,7 +42,7 @@ pub struct Call {
     /// The [names](super::FrameHead::name) of frames that were for the caller, and belong to no meeting of its.
     pub disowned: Vec<ShortTag>,
     pub welcomes: Vec<Welcome>,
-    /// In the order of their seats, which is also that of their turns.
+    /// In the order of their seats.
     pub entries: Vec<Entry>,
 }
 
@@ -178,12 +178,16 @@ impl Wire for Terms {
 }
 
 impl Call {
-    /// Each turn with its seat, timed from the call's arrival and with its guard.
+    /// Each turn with its seat, timed from the call's arrival and with its guard. With no bookings, those of several frames
+    /// come last, where one that goes unused can be cut short.
     pub fn turns(&self, timing: &Timing) -> impl Iterator<Item = (Seat, Size, Range<Duration>)> {
-        let first = self.entries.iter().find(|entry| entry.turn.is_some());
-        let start = if first.is_some_and(|entry| self.awaits_reply(entry)) { SYNC } else { Duration::ZERO };
-        let turns = self.entries.iter().filter_map(|entry| Some((entry.seat, entry.turn?)));
-        turns.scan(start, move |end, (seat, size)| {
+        let those = |are_long: bool| {
+            let turns = self.entries.iter().filter_map(|entry| Some((entry, entry.turn?)));
+            turns.filter(move |(_, size)| (size.bytes() > timing.frame_bytes && !self.terms.books) == are_long)
+        };
+        let mut turns = those(false).chain(those(true)).peekable();
+        let start = if turns.peek().is_some_and(|(entry, _)| self.awaits_reply(entry)) { SYNC } else { Duration::ZERO };
+        turns.scan(start, move |end, (&Entry { seat, .. }, size)| {
             let start = *end;
             *end += timing.turn(size.bytes()) + self.terms.guard();
             Some((seat, size, start..*end))

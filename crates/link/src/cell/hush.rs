@@ -1,5 +1,5 @@
-//! A carrier's contact is brief, and it hears every sensor beneath it. So while it has a backlog, those are *hushed*. They keep
-//! their normal lanes to each other shut, and fit the rest into its gaps.
+//! A carrier's contact is brief, and it hears every sensor beneath it. So while it has a backlog, a crowd of them is
+//! *hushed*. They keep their normal lanes to each other shut, and fit the rest into its gaps.
 
 use std::time::Duration;
 
@@ -13,6 +13,10 @@ use super::neighbours::Neighbour;
 
 /// A path must be used once it has lasted this long. A carrier that stays is served as a post is.
 const PASSING_FOR: Duration = Duration::from_secs(60);
+/// A sensor is hushed only if the carrier has the first of these many children, or it hears the second many sensors itself. Among
+/// fewer, the lanes between sensors take little air, and are how a load crosses to another hub.
+const CROWD: u32 = 32;
+const DENSE: u32 = 5;
 /// A hush outlasts the loss of some of the carrier's calls.
 const LASTS_FOR_CALLS: u32 = 3;
 /// A hushed node draws among so many slots for each pair of its neighbours. The talk of a crowd grows with those pairs.
@@ -46,6 +50,10 @@ impl Cell {
         // A path to a post that does not need the carrier may be older than its pass.
         let is_the_way = self.depth == CUT_OFF || call.depth < self.depth;
         if self.station.role != Role::Sensor || !caller.is_passing(now) || !is_the_way {
+            return;
+        }
+        let sensors = self.neighbours.all.values().filter(|it| it.role == Role::Sensor).count() as u32;
+        if call.terms.crowd.get() < CROWD && sensors < DENSE {
             return;
         }
         // Its own backlog should wait for the join, and not go by a neighbour that has joined sooner.

@@ -71,8 +71,6 @@ pub struct Cell {
     farewells: VecDeque<(Vec<u8>, Option<Ticket>)>,
     /// The caller whose round has the floor, and until when. The holds of its children's frames say nothing new.
     overheard: Option<(Handle, Instant)>,
-    /// The parent for whose exchange the floor was last left free, and until when.
-    exchange: Option<(Handle, Instant)>,
     /// The caller whose next call the floor expects.
     expected: Option<NodeId>,
     /// Until then the channel is too busy for a relay to call in open time.
@@ -135,7 +133,6 @@ impl Cell {
             meetings: BTreeMap::new(),
             farewells: VecDeque::new(),
             overheard: None,
-            exchange: None,
             expected: None,
             borrows_until: now,
             was_cramped: false,

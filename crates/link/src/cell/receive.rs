@@ -15,6 +15,7 @@ use crate::{Event, Lane};
 
 /// In thousandths of the time. Cells that cannot all hear each other lose most of what they send beyond this load.
 const FULL: u32 = 600;
+const IGNORED_KNOCKS: u8 = 2;
 /// A hub that answers a beacon allows for so many others that it cannot hear.
 const HIDDEN_HUBS: u32 = 3;
 /// While a hub is being joined, the sensors around it leave it the air for so many frames after each step. Those who cannot hear
@@ -75,24 +76,24 @@ impl Cell {
         self.parent.hear_sign_of_life(from, self.station.now);
     }
 
-    /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer.
+    /// Keeps out of the round that a datagram for another parent is in, or leaves room for its answer. A round may end early.
     fn overhear(&mut self, to: Handle, hold: Hold, is_in_turn: bool) {
         let now = self.station.now;
         self.station.hear_round(self.station.end_of(hold) - now);
         if !self.children.values().any(|child| child.parents_handle() == to) {
             self.station.rival_heard_at = Some(now);
         }
-        if self.overheard.is_none_or(|(caller, until)| caller != to || until <= now) && !self.is_above(to) {
-            is_in_turn.then(|| self.end_step(to));
-            self.station.floor.yield_until(now, self.station.end_of(hold));
-            self.exchange = Some((to, self.station.end_of(hold)));
-        }
-    }
-
-    /// The next step of an exchange with a parent has been heard, so the last needs the floor no longer.
-    fn end_step(&mut self, parent: Handle) {
-        if let Some((_, until)) = self.exchange.take_if(|(it, _)| *it == parent) {
-            self.station.floor.release(self.station.now, until);
+        let (until, timing) = (self.station.end_of(hold), self.station.timing);
+        let is_news = self.overheard.is_none_or(|(caller, until)| caller != to || until <= now);
+        let is_early = until + 2 * timing.hold_step() + timing.guard() < self.station.floor.held_until(to);
+        match is_in_turn && hold < Hold::MAX && (is_news || is_early) {
+            _ if self.is_above(to) => {}
+            true => {
+                self.station.floor.amend(to, now, until);
+                self.overheard.take_if(|(caller, _)| *caller == to);
+            }
+            false if is_news => self.station.floor.reserve(to, now, until),
+            false => {}
         }
     }
 
@@ -113,6 +114,10 @@ impl Cell {
             }
             join.is_in_turn.then(|| self.neighbours.hear_turn(to, &self.station));
             self.overhear(to, join.hold, join.is_in_turn);
+            // A joiner sends no beacons, and may not know of another post than the one that does not hear it.
+            if self.station.role == Role::Post && join.failures == IGNORED_KNOCKS && self.crowd() <= FEW {
+                self.answer_with_beacon();
+            }
             if self.neighbours.sought == Some((to, now)) && now < self.neighbours.expects_route_until {
                 self.station.give_way(self.station.timing.frame() * JOINS_STEP);
             }
@@ -199,14 +204,11 @@ impl Cell {
         let (now, timing) = (self.station.now, self.station.timing);
         let ends_at = now + call.round(&timing);
         let (caller, gap) = (self.station.handle_of(call.from.node), call.terms.gap.get());
-        self.end_step(caller);
-        if call.is_exchange() {
-            let until = now + (ends_at - now).saturating_sub(call.terms.guard()) + timing.margin() + timing.answer();
-            self.exchange = Some((caller, until));
-            self.station.floor.yield_until(now, until);
-        } else {
-            self.station.floor.yield_until(now, ends_at);
-        }
+        let until = match call.is_exchange() {
+            true => now + (ends_at - now).saturating_sub(call.terms.guard()) + timing.margin() + timing.answer(),
+            false => ends_at,
+        };
+        self.station.floor.amend(caller, now, until);
         let is_expected =
             self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;
         // The next call of a parent that takes no bookings contends like any other.

@@ -140,8 +140,16 @@ impl Cell {
     /// back is mostly second copies of what is in that queue, and would only lengthen it.
     pub(super) fn yields_for(&self, peer: NodeId) -> Duration {
         let is_nearer = |node: &NodeId| self.neighbours.is_nearer(*node, self.depth);
+        // A carrier's load may be what goes sideways.
+        let has_queue = |node: &NodeId, child: &Child| {
+            let parent = &self.neighbours.all[node];
+            !parent.role.is_carrier() || child.terms().books && !parent.is_passing(self.station.now)
+        };
         let uplinks = self.children.iter().filter(|(node, child)| {
-            is_nearer(node) && self.station.now < child.call_due_by(&self.station) && !is_nearer(&peer)
+            is_nearer(node)
+                && self.station.now < child.call_due_by(&self.station)
+                && !is_nearer(&peer)
+                && has_queue(node, child)
         });
         let gathering = if self.lender().is_some() { GATHERING } else { Duration::ZERO };
         uplinks

@@ -71,13 +71,16 @@ impl Cell {
                 sign * it.terms.crowd.get() as i32,
             )
         };
-        let best = of_use().filter(|it| ready_at(it) <= now).min_by_key(|it| rank(it));
+        let is_begun = |it: &Neighbour| it.role.is_carrier() && self.children.contains_key(&it.party.node);
+        let best = of_use().filter(|it| ready_at(it) <= now && !is_begun(it)).min_by_key(|it| rank(it));
         let reviewed_at = of_use().map(ready_at).filter(|at| *at > now).min().unwrap_or(NEVER);
         let attempt = self.children.iter().find(|(_, child)| !child.is_met());
         let attempt = attempt.and_then(|(node, child)| Some((self.neighbours.all.get(node)?, child.has_seat())));
         // One that has a seat is seen through, unless the link has turned out to be faint.
         let attempt = attempt.map(|(it, has_seat)| (it, has_seat && it.reception.hops() == 1));
         let (best, attempt) = match (best, attempt) {
+            // It may be gone before the other join is over.
+            (Some(best), Some(_)) if best.role.is_carrier() => (Some(best), None),
             (Some(best), Some((present, false))) if best.depth_offered() < present.depth_offered() => {
                 (Some(best), Some(present))
             }

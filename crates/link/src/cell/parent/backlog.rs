@@ -5,16 +5,18 @@
 use std::time::Duration;
 
 use embermesh_hop::station::Station;
-use embermesh_hop::timing::{Timing, steps_in};
+use embermesh_hop::timing::{LAG, Timing, steps_in};
 use embermesh_hop::wire::{Call, Level, Size};
 
 use super::Parent;
 use super::member::Member;
-use super::pace::{CROWD, ROUND};
+use super::pace::CROWD;
 use super::schedule::{Claim, Room};
 
 /// A short round lasts for so many frames. That is long enough to hide the modems' delay.
 const SHORT_ROUND: u32 = 12;
+/// However many turns it has, a tail still gets so many.
+const LEAST_TAIL: u32 = 2;
 /// While backlogs wait, others knock for one part in this many of the time. Joins then take up to half of it.
 const JOINERS_PART: u32 = 8;
 /// Those who have waited for a burst draw among so many slots, with their strain.
@@ -22,27 +24,26 @@ const WAITERS_SLOTS: u32 = 8;
 /// Another cell's backlog is remembered for so many frames.
 const REMEMBERED_FOR: u32 = 100;
 /// It takes about so many slots for a hub to learn that another, which it cannot hear, has begun a round.
-const BLIND_SLOTS: u32 = 32;
-/// A child hears nobody else during a tail, and its parent cannot tell who is trying. So one in this many has a long gap anyway.
-const TAILS_APART: u32 = 3;
+const BLIND_SLOTS: u32 = 12;
+/// Nobody else is heard between bursts that follow each other closely. So one in this many has a long gap anyway.
+const BURSTS_APART: u32 = 3;
 /// So many slots bring as many joiners as a call can serve.
 const JOINERS_SLOTS: u32 = 16;
 
 #[derive(Default)]
 pub struct Bursts {
-    /// The slots among which a hub draws, since its large rounds have failed beside other cells' bursts.
+    /// The slots among which a hub draws, since its rounds have failed beside other cells' bursts.
     pub window: u32,
-    was_large: bool,
-    tails: u32,
+    count: u32,
 }
 
 impl Bursts {
-    pub fn handle_outcome(&mut self, has_succeeded: bool, station: &Station) {
-        // Few neighbours can hide only a few other hubs.
-        let most = steps_in(2 * ROUND, station.timing.slot()).min(2 * BLIND_SLOTS * station.crowd);
-        self.window = match !has_succeeded && self.was_large && hears_bursts(station) {
-            true => (2 * self.window).max(BLIND_SLOTS).min(most),
-            false => self.window * 4 / 5,
+    /// A round has ended that took so much `time`. Two hubs that tried again at once would collide again.
+    pub fn handle_outcome(&mut self, has_succeeded: bool, time: Duration, station: &Station) {
+        let most = steps_in(2 * time, station.timing.slot()).max(4 * BLIND_SLOTS);
+        self.window = match !has_succeeded && (hears_bursts(station) || station.is_amid_rivals()) {
+            true => (2 * self.window).clamp(BLIND_SLOTS, most),
+            false => self.window / 2,
         };
     }
 }
@@ -53,7 +54,8 @@ fn hears_bursts(station: &Station) -> bool {
 
 impl Room {
     /// Whoever comes into earshot waits for a round to end, and for one more at each step of its join.
-    pub fn shorten(&mut self, claims: &[Claim], pause: Duration, timing: &Timing) {
+    pub fn shorten(&mut self, claims: &[Claim], (pause, counter): (Duration, u8), timing: &Timing) {
+        self.short = Some(counter);
         let frames = if claims.iter().any(|claim| claim.is_joining) { SHORT_ROUND / 2 } else { SHORT_ROUND };
         self.round = self.round.min((timing.stride() * frames).max(2 * pause) + 4 * self.guard);
     }
@@ -62,11 +64,25 @@ impl Room {
     pub fn tail_of(&self, call: &Call, calls: u32, timing: &Timing) -> Level {
         let turns: Duration = call.turns(timing).map(|(_, size, _)| timing.turn(size.bytes()) + self.guard).sum();
         let fitting = steps_in(self.round.saturating_sub(turns), timing.stride());
+        let fitting = if self.short.is_some() { fitting.max(LEAST_TAIL) } else { fitting };
         Level::at_least(if turns.is_zero() { 0 } else { calls.min(fitting) })
     }
 }
 
 impl Parent {
+    /// A child that has more to say than it asked for would need another exchange. So the last turn gets as long as that would
+    /// take, and gives back what it does not use.
+    pub(super) fn widen_last_turn(&self, call: &mut Call, timing: &Timing) {
+        let last = call.turns(timing).last().filter(|_| !call.terms.books && !self.pace.is_thrifty());
+        let Some((seat, size, _)) = last else { return };
+        let member = &self.members[usize::from(seat)];
+        // Short datagrams pass where long ones are lost.
+        if member.vigil.failures <= 1 && member.joining.is_none() {
+            let wider = Size::at_most((size.bytes() + steps_in(LAG, timing.byte) as usize).min(timing.frame_bytes));
+            call.entries.iter_mut().filter(|it| it.seat == seat).for_each(|it| it.turn = Some(size.max(wider)));
+        }
+    }
+
     pub(super) fn has_burst(&self, call: &Call, timing: &Timing) -> bool {
         let is_long = |(seat, size, _): (_, Size, _)| size.bytes() > 2 * timing.frame_bytes && !self.is_lent(seat);
         call.terms.tail.get() > 0 || call.turns(timing).any(is_long)
@@ -82,15 +98,15 @@ impl Parent {
         };
         let most =
             match (has_burst, self.members.iter().filter(|it| is_waiting(it)).map(|it| it.joining.is_some()).min()) {
-                (false, None) => wanted,
-                (false, Some(true)) => share.max(timing.slot() * JOINERS_SLOTS),
+                (false, None) if call.terms.books || !is_carrier => wanted,
+                (false, None | Some(true)) => share.max(timing.slot() * JOINERS_SLOTS),
                 _ => share,
             };
         let for_joiners = wanted.min(most);
         let is_long = has_burst || is_carrier && call.round(timing) > 2 * timing.frame();
-        self.bursts.was_large = call.turns(timing).count() > 2 || has_burst;
-        self.bursts.tails = (self.bursts.tails + u32::from(call.terms.tail.get() > 0)) % TAILS_APART;
-        let yields = hears_bursts(station) && is_long || call.terms.tail.get() > 0 && self.bursts.tails == 0;
+        let is_unbroken = call.terms.tail.get() > 0 || has_burst && !call.terms.books;
+        self.bursts.count = self.bursts.count.wrapping_add(is_unbroken.into());
+        let yields = hears_bursts(station) && is_long || is_unbroken && self.bursts.count.is_multiple_of(BURSTS_APART);
         // A rival's first frame must be heard before the next call goes.
         let for_rivals = timing.first_frame_within(timing.frame_bytes) + timing.slot() * WAITERS_SLOTS;
         // A carrier always expects joiners, and the alerts of a crowd must get past its backlogs.

@@ -137,13 +137,14 @@ impl Parent {
             acknowledging_turn: if books { ACKNOWLEDGING_TURN } else { FRAME_OVERHEAD + RIDER_BYTES },
             byte: None,
             tail: Duration::ZERO,
+            short: None,
         };
         if (station.role.is_carrier() || !books) && !self.pace.is_thrifty() {
-            room.shorten(&claims, pause, &timing);
+            room.shorten(&claims, (pause, self.counter), &timing);
         }
         let has_air = !self.pace.is_thrifty()
             && affordable[Lane::Normal as usize] >= 2 * timing.burst() as usize * timing.frame_bytes;
-        let waiting = seats.iter().copied().zip(&claims).filter(|_| has_air && heading.lent.is_none());
+        let waiting = seats.iter().copied().zip(&mut claims).filter(|_| has_air && heading.lent.is_none());
         let tail = self.plan_tail(waiting, &mut room, station, source);
         if self.pace.is_thrifty() && heading.lent.is_none() {
             let is_alone = station.rival_heard_at.is_none_or(|at| at + RIVALS_REMEMBERED < now);
@@ -172,6 +173,7 @@ impl Parent {
             }
         }
         call.terms.calls_roll = self.is_calling_roll();
+        self.widen_last_turn(&mut call, &timing);
         let is_empty = call.entries.is_empty() && call.welcomes.is_empty();
         let is_empty = is_empty && call.beacon.is_none() && call.certificate.is_none();
         if call_bytes.is_none() || is_empty && self.disowning_at() > now {
@@ -291,6 +293,8 @@ impl Parent {
             is_timed: false,
             is_lent,
             seats,
+            began_at: now,
+            last_turn: call.turns(&timing).last().filter(|_| !call.terms.books).map(|(.., turn)| turn.end - turn.start),
         });
         (self.counter, self.shows_certificate) = (call.counter, self.shows_certificate && call.certificate.is_none());
         if !call.disowned.is_empty() {

@@ -23,29 +23,6 @@ const WINDOW: u32 = 4;
 const ENTRY_BYTES: usize = 5;
 
 impl Parent {
-    /// Reckons up a round that has ended. Returns when one that is going on will have.
-    pub fn close_round(&mut self, station: &mut Station) -> Option<Instant> {
-        if let Some(round) = self.round.take_if(|round| round.ends_at <= station.now) {
-            let pause = (self.pace.for_duty, self.pace.replies && !round.is_lent);
-            let heard =
-                round.seats.iter().filter(|seat| self.members[usize::from(**seat)].close_round(pause, station)).count();
-            if !round.seats.is_empty() && !round.is_lent {
-                station.handle_outcome(2 * heard >= round.seats.len());
-                self.bursts.handle_outcome(2 * heard >= round.seats.len(), station);
-            }
-            let chances =
-                round.seats.iter().filter_map(|seat| self.members[usize::from(*seat)].last_chance(station.now));
-            self.pace.end_round(round.ends_at, chances.min().unwrap_or(NEVER));
-            match round.tail {
-                // With few frames, another cell may be at work, and has not been told to keep quiet.
-                Some(_) if 2 * heard < round.seats.len() => station.floor.amend(station.now, station.now),
-                Some(call) => self.tail = Some((round.ends_at, call)),
-                None => {}
-            }
-        }
-        self.round.as_ref().map(|round| round.ends_at)
-    }
-
     /// When it may call, if it has a reason to. A beacon is one from `beacon_at`, and then draws among so many slots.
     pub fn call_at(&mut self, (beacon_at, window): (Instant, u32), duty: &Duty, station: &mut Station) -> Instant {
         let now = station.now;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_hop::handshake::HANDSHAKE_BYTES;
-use embermesh_hop::meeting::Opened;
+use embermesh_hop::meeting::{Meeting, Opened};
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::SYNC;
 use embermesh_hop::wire::{CERTIFICATE_BYTES, FrameHead, Hold, JOIN_BYTES, Join, Rank, Seat, certificate_name};
@@ -52,13 +52,17 @@ impl Parent {
             let Some(arrival) = member.open(frame, head.is_in_turn, station) else { continue };
             member.last_name = name;
             self.intake.handle_taken(frame.len());
+            let round = self.round.as_ref().filter(|round| round.seats.last() == Some(&seat));
+            let last_turn = round.and_then(|round| round.last_turn).filter(|_| head.is_in_turn && !arrival.goes_on);
             if head.is_in_turn && arrival.is_late {
                 station.handle_late_answer();
             } else if let Some(round) = self.round.as_ref().filter(|round| !round.is_timed && !round.is_lent)
-                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX && !self.pace.replies)
+                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX)
             {
                 let allowed = station.timing.lag + station.timing.guard();
-                station.handle_round_trip(station.end_of(head.hold) + allowed - round.ends_at);
+                let unused = last_turn.map(|turn| turn.saturating_sub(station.timing.airtime(frame.len())));
+                let planned = unused.map_or(station.end_of(head.hold), |unused| now + unused);
+                station.handle_round_trip(planned + allowed - round.ends_at);
             }
             let given =
                 member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);
@@ -71,6 +75,10 @@ impl Parent {
             match head.is_in_turn && arrival.is_late {
                 // Its hold is that of an earlier round.
                 true => self.pace.heard(true, now + SYNC),
+                false if last_turn.is_some() => {
+                    self.pace.heard(true, now + SYNC);
+                    self.end_turns(station);
+                }
                 false => self.follow_hold(head.is_in_turn, head.hold, station),
             }
             (!arrival.goes_on).then(|| self.end_speech(seat, station));
@@ -174,7 +182,7 @@ impl Parent {
             if round.is_lent {
                 round.ends_at = round.ends_at.max(self.pace.synced_at);
             } else {
-                station.floor.amend(station.now, round.ends_at + tail);
+                station.floor.amend(station.handle, station.now, round.ends_at + tail);
             }
         }
     }
@@ -212,8 +220,10 @@ impl Member {
                 goes_on: false,
             });
         };
-        let has_flights = self.meeting.as_ref().is_some_and(|meeting| meeting.has_flights());
-        let is_late = self.given.is_none_or(|given| given.is_overtaken(has_flights, station));
+        // A short entry may have been passed over.
+        let is_behind = |it: &Meeting| it.has_flights() || self.last_short.is_none() && it.unacknowledged() > 0;
+        let is_behind = self.meeting.as_deref().is_some_and(is_behind);
+        let is_late = self.given.is_none_or(|given| given.is_overtaken(is_behind, station));
         self.follow(&opened, is_in_turn, station);
         Some(Arrival {
             from: self.node,
@@ -259,8 +269,12 @@ impl Member {
             self.asked = if missing > 0 { Some(Asked { bytes: asked.bytes + missing, ..asked }) } else { self.asked };
             given.is_heard = true;
         }
+        if note.rides || is_in_turn && !opened.has_data && !note.goes_on && note.need.is_none() {
+            // Whatever it had asked before, it now awaits nothing, and would not notice the loss of an answer with data.
+            self.owed = None;
+            return;
+        }
         let reply = match self.owed.map(|owed| owed.reply) {
-            None if note.rides => return,
             // A turn that it has been given, and that this frame has crossed, may bring more.
             _ if opened.has_data && !note.goes_on && is_in_turn == self.given.is_some() => Reply::Short,
             _ if opened.has_data || note.goes_on => Reply::Long,

@@ -121,7 +121,7 @@ pub struct Given {
 }
 
 impl Given {
-    /// Whether a frame cannot be from this turn: that has had its one frame, or this leaves its call's data `unacknowledged`.
+    /// Whether a frame cannot be from this turn: that has had its one frame, or this leaves its call's entry `unacknowledged`.
     pub fn is_overtaken(self, unacknowledged: bool, station: &Station) -> bool {
         self.is_heard && self.frames(station) == 1 || self.was_answered && unacknowledged
     }
@@ -360,11 +360,12 @@ impl Member {
     }
 
     /// A turn in which nothing came is given again. Either the call or the frame was lost, and it cannot tell which.
-    /// Returns whether something came.
-    pub fn close_round(&mut self, (pause, replies): (Duration, bool), station: &mut Station) -> bool {
+    /// It shrinks to one frame, unless an unused turn `can_be_cut` short. Returns whether something came.
+    pub fn close_round(&mut self, (pause, replies): (Duration, bool), can_be_cut: bool, station: &mut Station) -> bool {
         let Some(given) = self.given.take().filter(|given| !given.is_heard) else { return true };
         let bytes = given.asked.bytes + PLACING_BYTES / 2;
-        let bytes = if given.asked.is_lent { bytes } else { bytes.min(station.timing.frame_bytes) };
+        let is_whole = given.asked.is_lent || can_be_cut && self.vigil.failures == 0;
+        let bytes = if is_whole { bytes } else { bytes.min(station.timing.frame_bytes) };
         self.asked = Some(Asked { bytes, ..given.asked });
         self.vigil.handle_failure(given.at);
         self.back_off(station);

@@ -11,11 +11,13 @@
 //! | `roll` | asking all for their alerts |
 //! | `thrift` | what a duty cycle changes in that |
 //! | `call` | writing that down |
+//! | `close` | how a round ends |
 //! | `sides` | changing sides within a meeting |
 //! | `backlog`, `tail` | bursts of frames, and of calls that hold only data |
 
 mod backlog;
 mod call;
+mod close;
 mod due;
 mod hear;
 mod intake;
@@ -84,7 +86,11 @@ struct Round {
     is_timed: bool,
     /// It is held inside a turn.
     is_lent: bool,
+    /// In the order of their turns.
     seats: Vec<Seat>,
+    began_at: Instant,
+    /// The length of its last turn, if it ends with the frames of that. It does where nobody has booked.
+    last_turn: Option<Duration>,
 }
 
 /// The frames that were for this node and belong to no meeting. Some are for another with the same handle.

@@ -165,6 +165,13 @@ impl Pace {
         timing.slot() * self.join_gap
     }
 
+    /// Nobody has heard its round, and so nobody waits for the gap after it.
+    pub fn forgo_gap(&mut self) {
+        if !self.is_thrifty() {
+            self.after_round = [Duration::ZERO; 2];
+        }
+    }
+
     /// Nobody knocks during a roll call.
     pub fn narrow_gap(&mut self) {
         (self.gap, self.unasked) = (LEAST_GAP, 0);

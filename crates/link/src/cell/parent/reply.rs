@@ -22,10 +22,7 @@ impl Parent {
         if !self.pace.replies || self.round.as_ref().is_some_and(goes_on) {
             return;
         }
-        if let Some(round) = &mut self.round {
-            round.ends_at = station.now;
-            station.floor.amend(station.now, station.now);
-        }
+        self.end_turns(station);
         self.speaker = Some((seat, station.now));
     }
 

@@ -80,6 +80,8 @@ pub struct Room {
     pub byte: Option<Duration>,
     /// The part of the round that backlogs leave to its tail.
     pub tail: Duration,
+    /// The number of a short round. Calls are then cheap, so backlogs have a round each, in turn.
+    pub short: Option<u8>,
 }
 
 /// Returns a grant for each claim that gets an entry.
@@ -165,6 +167,13 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
 impl Room {
     /// Shares out the rest of the round among backlogs that have a turn. A longer turn costs the call nothing.
     fn lengthen(&mut self, order: &[usize], claims: &[Claim], grants: &mut [Option<Grant>], timing: &Timing) {
+        let has_backlog = |index: &usize| {
+            claims[*index].turn_bytes > timing.frame_bytes && grants[*index].is_some_and(|it| it.turn.is_some())
+        };
+        let mut order = Vec::from_iter(order.iter().copied().filter(has_backlog));
+        if let Some(number) = self.short.filter(|_| !order.is_empty()) {
+            order = vec![order[usize::from(number) % order.len()]];
+        }
         for frames in 2..=timing.burst() as usize {
             for &index in order.iter().filter(|&&index| claims[index].turn_bytes > (frames - 1) * timing.frame_bytes) {
                 if grants[index].is_some_and(|grant| grant.turn.is_some()) {
@@ -296,6 +305,7 @@ mod tests {
         acknowledging_turn: ACKNOWLEDGING_TURN,
         byte: None,
         tail: Duration::ZERO,
+        short: None,
     };
 
     fn claim(rank: Rank, due_s: u64, turn_bytes: usize) -> Claim {

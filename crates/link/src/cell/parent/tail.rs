@@ -30,16 +30,18 @@ impl Member {
 
 impl Parent {
     /// Returns how many calls it would take to send what waits for these claims, beyond the first. It pulls that much, and
-    /// keeps up to half of the round for them.
+    /// keeps up to half of the round for them. A short round leaves all that data to its tail, since a short call is less
+    /// likely to collide, and has room for every turn.
     pub(super) fn plan_tail<'a>(
         &mut self,
-        claims: impl Iterator<Item = (Seat, &'a Claim)>,
+        claims: impl Iterator<Item = (Seat, &'a mut Claim)>,
         room: &mut Room,
         station: &Station,
         source: &mut dyn Outbound,
     ) -> u32 {
         let each = station.timing.frame_bytes - OVERHEAD_BYTES;
         let (most, mut bytes) = (room.call_bytes + each * (station.timing.burst() as usize - 1), 0);
+        let mut tailed = Vec::new();
         for (seat, claim) in claims.filter(|(_, claim)| claim.data_bytes >= LEAST_PART) {
             let member = &mut self.members[usize::from(seat)];
             if !member.takes_tail(station.timing.frame_bytes) {
@@ -47,8 +49,15 @@ impl Parent {
             }
             member.pull(most.saturating_sub(bytes), &Lane::ALL, station.now, source);
             bytes += claim.data_entry_bytes + member.data_bytes();
+            tailed.push(claim);
         }
-        let calls = bytes.min(most).saturating_sub(room.call_bytes).div_ceil(each) as u32;
+        let mut calls = bytes.min(most).saturating_sub(room.call_bytes).div_ceil(each) as u32;
+        if calls > 0 && room.short.is_some() {
+            calls = bytes.min(most).div_ceil(each) as u32;
+            for claim in tailed {
+                (claim.data_bytes, claim.turn_bytes) = (0, claim.turn_bytes.max(ACKNOWLEDGING_TURN));
+            }
+        }
         room.call_bytes = room.call_bytes.saturating_sub(usize::from(calls > 0));
         room.tail = (station.timing.stride() * calls).min(room.round / 2);
         calls
@@ -85,7 +94,8 @@ impl Parent {
             affords && claim.data_bytes > 0 && self.members[usize::from(*seat)].takes_tail(station.timing.frame_bytes)
         };
         let mut waiting = Vec::from_iter(seats.into_iter().zip(claims).filter(takes));
-        waiting.sort_by_key(|(_, claim)| (claim.rank != Rank::Urgent, claim.data_due));
+        // A backlog holds up nobody whose data fits in one call.
+        waiting.sort_by_key(|(_, claim)| (claim.data_bytes > room, claim.rank != Rank::Urgent, claim.due));
         for (seat, claim) in waiting {
             let overhead = claim.entry_bytes + claim.data_entry_bytes;
             let data_bytes = claim.data_bytes.min(room.saturating_sub(overhead));
@@ -100,7 +110,7 @@ impl Parent {
         }
         call.entries.sort_by_key(|entry| entry.seat);
         if call.entries.is_empty() {
-            station.floor.amend(now, now);
+            station.floor.amend(station.handle, now, now);
             self.pace.end_round(now, NEVER);
             return None;
         }

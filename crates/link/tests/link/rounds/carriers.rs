@@ -78,13 +78,18 @@ fn two_drones_that_cannot_hear_each_other_take_turns() {
     assert_eq!([0, 1].map(|drone| bytes_at(&mesh, drone)), [40_000.0; 2]);
 }
 
-#[test]
-fn sensors_leave_the_channel_to_a_passing_drone_and_not_to_one_that_stays() {
+/// Four sensors flood a drone that comes and stays, and one of them floods another. Those two also hear so many `idle` ones.
+/// Returns the bytes between the two in 50 s of the pass and in 50 s after it, and the wait of an alert between them.
+fn sideways_under_a_drone(idle: usize) -> [f64; 3] {
     let mut mesh = with_drones(1);
     for sensor in 1..=4 {
         mesh.add(Role::Sensor, &[SUB_GHZ]);
         mesh.connect(0, sensor, ARRIVES_S..FOREVER, 0.02);
         mesh.flood(sensor, 0, Lane::Normal);
+    }
+    for _ in 0..idle {
+        let sensor = mesh.add(Role::Sensor, &[SUB_GHZ]);
+        [1, 2].into_iter().for_each(|busy| mesh.connect(busy, sensor, 0.0..FOREVER, 0.02));
     }
     mesh.connect(1, 2, 0.0..FOREVER, 0.02);
     mesh.run_until(50.0);
@@ -94,9 +99,22 @@ fn sensors_leave_the_channel_to_a_passing_drone_and_not_to_one_that_stays() {
     mesh.send(2, 1, Lane::Urgent, 100, 1);
     mesh.run_until(ARRIVES_S + 120.0);
     let sideways = |from: f64| mesh.nodes[2].bytes_from(1, ARRIVES_S + from..ARRIVES_S + from + 50.0) as f64;
-    within("the bytes during the pass", sideways(10.0), ..2000.0);
-    within("the bytes after it", sideways(70.0), 20_000.0..);
-    within("the alert", mesh.nodes[1].waits(Lane::Urgent)[0], ..10.0);
+    [sideways(10.0), sideways(70.0), mesh.nodes[1].waits(Lane::Urgent)[0]]
+}
+
+#[test]
+fn a_dense_island_leaves_the_channel_to_a_passing_drone_and_not_to_one_that_stays() {
+    let [during, after, alert_s] = sideways_under_a_drone(4);
+    within("the bytes during the pass", during, ..2000.0);
+    within("the bytes after it", after, 20_000.0..);
+    within("the alert", alert_s, ..10.0);
+}
+
+#[test]
+fn a_sparse_one_keeps_its_lanes_open() {
+    let [during, _, alert_s] = sideways_under_a_drone(0);
+    within("the bytes during the pass", during, 20_000.0..);
+    within("the alert", alert_s, ..10.0);
 }
 
 /// The bytes a second at which a drone's load reaches a post, over so many sensors.

@@ -39,6 +39,18 @@ fn both_lanes_cross_both_ways_under_loss_and_any_jitter() {
 }
 
 #[test]
+fn what_follows_a_call_and_a_frame_that_have_crossed_is_sent_again_if_it_is_lost() {
+    let mut mesh = met_pair(SUB_GHZ, 0.1);
+    for step in 0..300 {
+        for (from, bytes, ms) in [(1, 20, 10 + step % 20), (0, 80, 30 + step % 47), (0, 24, 20_000)] {
+            mesh.send(from, 1 - from, Lane::Normal, bytes, 1);
+            mesh.run_until(mesh.seconds() + f64::from(ms) / 1000.0);
+        }
+    }
+    within("the longest wait", quantile(&mesh.nodes[1].waits(Lane::Normal), 1.0), ..10.0);
+}
+
+#[test]
 fn a_backlog_takes_much_of_the_channel_and_under_nine_tenths() {
     for (profile, from, least) in [(LORA, 1, 0.55), (SUB_GHZ, 1, 0.48), (LORA, 0, 0.47), (SUB_GHZ, 0, 0.42)] {
         let mut mesh = met_pair(with_jitter(profile, 5), 0.0);
