@@ -224,6 +224,22 @@ pub struct RadioStatus {
     pub noise_dbm: Option<f64>,
     /// Since a modem last passed on a frame, from anybody.
     pub heard_s_ago: Option<f64>,
+    /// Present on a modem that holds rounds.
+    pub rounds: Option<RoundsStatus>,
+}
+
+/// How a modem's rounds are going.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RoundsStatus {
+    /// The neighbours to which it gives turns, and those that give it turns.
+    pub children: u32,
+    pub parents: u32,
+    /// The longest that a frame has lately waited for its turn. It grows as the channel or a duty cycle fills.
+    pub turn_wait_s: f64,
+    /// The rounds that it has held and the frames that it has sent without a turn, since the node started.
+    pub tries: u64,
+    /// Those of them that had no answer, or from under half of their children.
+    pub failed_tries: u64,
 }
 
 /// What a metered radio may send and receive.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use bytesize::ByteSize;
 use embermesh_api::reader_called;
-use embermesh_api::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
+use embermesh_api::status::{LinkStatus, NeighbourStatus, RadioStatus, RoundsStatus, Status};
 use embermesh_bundle::{NodeId, Role};
 
 use crate::target::Target;
@@ -97,8 +97,12 @@ fn describe_radio(radio: &RadioStatus) -> String {
     let barred = if radio.barred.is_empty() { String::new() } else { format!("; closed to {}", list(&radio.barred)) };
     let noise = radio.noise_dbm.map(|dbm| format!("; noise {dbm:.0} dBm")).unwrap_or_default();
     let heard = radio.heard_s_ago.map(|ago| format!("; last frame {} ago", span(ago))).unwrap_or_default();
+    let rounds = radio.rounds.as_ref().map_or(String::new(), |it| {
+        let RoundsStatus { children, parents, turn_wait_s, tries, failed_tries } = it;
+        format!("; parent of {children}, child of {parents}; turns within {turn_wait_s:.1} s; {failed_tries} of {tries} tries failed")
+    });
     format!(
-        "{name}: set to {} kbit/s, {carries}; {:.0}% busy{noise}{heard}{held}{left}{allowance}{barred}",
+        "{name}: set to {} kbit/s, {carries}; {:.0}% busy{noise}{heard}{rounds}{held}{left}{allowance}{barred}",
         configured_bps / 1000,
         100.0 * radio.load
     )

@@ -40,6 +40,9 @@ pub struct Station {
     pub now: Instant,
     /// The least window, in slots, of whatever it begins by itself. See [`Self::handle_outcome`].
     pub strain: u32,
+    /// How many outcomes it has had, and how many of them were failures.
+    pub tries: u64,
+    pub failed_tries: u64,
     /// The most that this radio or any of its parents has around it.
     pub crowd: u32,
     rested_at: Instant,
@@ -78,6 +81,8 @@ impl Station {
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
             strain: 0,
+            tries: 0,
+            failed_tries: 0,
             crowd: 1,
             rested_at: now,
             crowded_at: None,
@@ -108,6 +113,7 @@ impl Station {
     /// Says whether a try or a round has succeeded. Neighbouring cells cannot hear all of each other's reservations, so on a
     /// busy channel each failure slows all that a node begins, until fewer than a quarter fail.
     pub fn handle_outcome(&mut self, has_succeeded: bool) {
+        (self.tries, self.failed_tries) = (self.tries + 1, self.failed_tries + u64::from(!has_succeeded));
         self.strain = match has_succeeded || !self.is_amid_rivals() {
             true => self.strain * 4 / 5,
             false => (2 * self.strain).min(STRAIN_FOR_EACH * self.crowd).clamp(LEAST_STRAIN, MOST_STRAIN),

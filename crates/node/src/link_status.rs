@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::status::{LinkStatus, RadioStatus, StrangerKind, StrangerStatus};
+use embermesh_api::status::{LinkStatus, RadioStatus, RoundsStatus, StrangerKind, StrangerStatus};
 use embermesh_bundle::Instant;
 use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
 
@@ -19,6 +19,13 @@ pub fn radio_status(index: usize, report: RadioReport, airtime_left: Option<Dura
         airtime_left_s: airtime_left.map(|left| left.as_secs_f64()),
         barred: Vec::new(),
         allowance: None,
+        rounds: report.rounds.map(|it| RoundsStatus {
+            children: it.children,
+            parents: it.parents,
+            turn_wait_s: it.turn_within.as_secs_f64(),
+            tries: it.tries,
+            failed_tries: it.failed_tries,
+        }),
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use embermesh_api::status::{LinkStatus, RadioStatus, Status};
+use embermesh_api::status::{LinkStatus, RadioStatus, RoundsStatus, Status};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -99,6 +99,14 @@ fn add_families(registry: &mut Registry, status: &Status) {
     add("radio_quiet_seconds", "Since a modem last heard a frame", "radio", of_radios(|it| it.heard_s_ago));
     add("radio_load", "The share of the last 10 s for which it was busy", "radio", of_radios(|it| Some(it.load)));
     add("radio_pace", "Below 1 while the node holds back for a full channel", "radio", of_radios(|it| Some(it.pace)));
+
+    let of_rounds = |value: fn(&RoundsStatus) -> f64| {
+        status.radios.iter().filter_map(|it| Some((it.name.clone(), value(it.rounds.as_ref()?)))).collect()
+    };
+    add("radio_children", "Neighbours to which a modem gives turns", "radio", of_rounds(|it| it.children.into()));
+    add("radio_turn_wait_seconds", "The longest recent wait for a turn", "radio", of_rounds(|it| it.turn_wait_s));
+    add("radio_tries", "Rounds and unasked frames since the start", "radio", of_rounds(|it| it.tries as f64));
+    add("radio_failed_tries", "Those of them that had no answer", "radio", of_rounds(|it| it.failed_tries as f64));
 
     let of_links = |value: fn(&LinkStatus) -> Option<f64>| {
         status.neighbours.iter().filter_map(|it| Some((it.node.to_string(), value(&it.link)?))).collect()

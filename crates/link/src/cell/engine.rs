@@ -16,7 +16,7 @@ use crate::engine::{Elsewhere, ModemEngine};
 use crate::ip::FEW;
 use crate::rota::{Errand, Hearing, Hours};
 use crate::strangers::Strangers;
-use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport};
+use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RoundsReport};
 
 /// A handshake, two hellos and the short datagrams around them take about so many full frames.
 const MEETING_FRAMES: u32 = 3;
@@ -202,6 +202,13 @@ impl ModemEngine for Cell {
             pace: 1.0,
             contenders: self.contenders(),
             crowd: 0,
+            rounds: Some(RoundsReport {
+                children: self.parent.crowd(),
+                parents: self.children.values().filter(|child| child.is_met()).count() as u32,
+                turn_within: self.turn_within(now),
+                tries: self.station.tries,
+                failed_tries: self.station.failed_tries,
+            }),
         }
     }
 

@@ -254,6 +254,7 @@ impl Modem {
 
     pub fn report(&self, now: Instant) -> RadioReport {
         RadioReport {
+            rounds: None,
             crowd: 0,
             configured_bps: self.spec.rate_bps,
             measured_bps: None,

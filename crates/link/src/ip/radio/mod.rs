@@ -172,6 +172,7 @@ impl Radio {
 
     pub fn report(&self, now: Instant) -> RadioReport {
         RadioReport {
+            rounds: None,
             crowd: if self.crowd > FEW { self.crowd } else { 0 },
             configured_bps: self.gauge.told().rate_bps(),
             measured_bps: self.gauge.knows_rate().then(|| self.channel.rate_bps()),

@@ -203,3 +203,19 @@ fn an_only_copy_finds_a_neighbour_that_passes_between_two_beacons() {
     mesh.run_until(510.0);
     assert!(mesh.nodes[0].met.contains(&sensor));
 }
+
+#[test]
+fn a_report_counts_children_parents_and_failed_tries() {
+    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    let report =
+        |mesh: &Mesh, node: usize| mesh.nodes[node].link.radio_reports(mesh.now).next().unwrap().rounds.unwrap();
+    let [post, before] = [0, 1].map(|node| report(&mesh, node));
+    assert_eq!([post, before].map(|it| (it.children, it.parents)), [(1, 0), (0, 1)]);
+    mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
+    mesh.run_until(mesh.seconds() + 1.0);
+    assert_eq!((report(&mesh, 1).tries, report(&mesh, 1).failed_tries), (before.tries + 1, before.failed_tries));
+    mesh.pause(0);
+    mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
+    mesh.run_until(mesh.seconds() + 2.0);
+    assert!(report(&mesh, 1).failed_tries > before.failed_tries);
+}
