@@ -142,7 +142,7 @@ impl Router {
     /// Answers the lookups that a gradient has come for, and passes on the rest.
     pub(super) fn spread_lookups(&mut self, now: Instant) {
         let outlets = Outlets::new(self.role, &self.neighbours, &self.gradients, self.me);
-        let (mut found, mut asks, is_on_modems) = (Vec::new(), Vec::new(), self.is_on_modems());
+        let (mut found, mut asks) = (Vec::new(), Vec::new());
         for (key, pending) in self.lookups.standing(now) {
             if self.is_sure_of(key.destination) && !pending.askers.contains(&self.me) {
                 found.push(key.destination);
@@ -151,8 +151,8 @@ impl Router {
                 }
             }
             // A neighbour advertises itself as a meeting begins, which on a modem takes a few frames.
-            let greeted_at = self.neighbours.get(&key.destination).map(|one| one.met_at + GREETS_WITHIN);
-            if let Some(at) = greeted_at.filter(|at| is_on_modems && now < *at) {
+            let met = self.neighbours.get(&key.destination).filter(|one| one.pace.is_modem);
+            if let Some(at) = met.map(|one| one.met_at + GREETS_WITHIN).filter(|at| now < *at) {
                 at.bring_forward(&mut self.spread_at);
                 continue;
             }

@@ -13,6 +13,8 @@ use crate::ip::FEW;
 /// With no other radio, a peer that is faint or deaf is tried for longer.
 const MOST_TRIES_BESIDE_ANOTHER: u8 = 6;
 const CHALLENGED_TRIES: u8 = 4;
+/// In thousandths of the time.
+const CALM: u32 = 300;
 /// A modem that has made way leaves the peer alone for the first of these times, so that another radio can take over. Once
 /// that has, the second holds, unless the failure was the first in the third and so may be chance.
 const MAKES_WAY_FOR: Duration = Duration::from_secs(10);
@@ -21,7 +23,7 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(180);
 /// Beside a slower modem each failure doubles the rest, since each trial ends a meeting that may take minutes to renew.
 const MOST_DOUBLINGS: u32 = 6;
 /// A radio that hears the peer and did not take over may be deaf at the other end. The modem does not make way for it again
-/// until it has earned so many frames.
+/// until it has earned so many frames, which doubles each time.
 const FRAMES_AFTER_VAIN: u32 = 100;
 
 /// The peers that are met on another radio, and those for whom this one has made way.
@@ -124,12 +126,13 @@ impl Cell {
     pub(in crate::cell) fn made_way_in_vain(&self, node: NodeId) -> bool {
         let frames = self.station.timing.frame() * FRAMES_AFTER_VAIN;
         let failure = self.neighbours.choice.failures.get(&node).filter(|failure| !failure.is_taken_over);
-        failure.is_some_and(|failure| self.station.now < failure.at + frames.max(self.channel.time_to_earn(frames)))
+        let span = frames.max(self.channel.time_to_earn(frames));
+        failure.is_some_and(|failure| self.station.now < failure.at + span * (1 << failure.repeats))
     }
 
-    /// Among many, toil comes of collisions, which another radio may have too.
+    /// On a busy channel toil comes of collisions, and says nothing of the link.
     fn tries(&self, vigil: &Vigil) -> u8 {
-        let is_calm = self.crowd() <= FEW && !self.station.is_amid_rivals();
+        let is_calm = self.crowd() <= FEW && self.station.floor.use_of_air(self.station.now) < CALM;
         vigil.failures.max(vigil.toil * u8::from(is_calm))
     }
 }
