@@ -66,7 +66,7 @@ pub struct Ration {
     share: f32,
     /// The savings are so nearly full that nothing can be waiting for them.
     pub is_unspent: bool,
-    /// They are at least half full.
+    /// They are at least half full, or would pay for a meeting and a few copies.
     pub has_plenty: bool,
 }
 
@@ -159,7 +159,7 @@ impl Duty {
         Some(Ration {
             saved_s,
             share: self.rate(hourly) as f32,
-            has_plenty: left >= hourly * self.parts.saved / 2.0,
+            has_plenty: left >= (hourly * self.parts.saved / 2.0).min(LEAST_GIFT_S),
             is_unspent: left >= hourly * (self.parts.saved - (SAVED - PLENTY)),
         })
     }
