@@ -1,5 +1,6 @@
 //! Rounds on LoRa meshes of several hops.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
@@ -7,7 +8,7 @@ use embermesh_lab::check::Promise;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
 use embermesh_node::{Engine, Tuning};
-use embermesh_workload::{Contact, Radio, Traffic, Workload};
+use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
 
 const POST: NodeId = NodeId(1);
 
@@ -44,8 +45,20 @@ fn mesh(places: &[(i32, i32)], reach: f64, sending_s: f64) -> Workload {
 
 /// Every message must arrive. Returns the waits of those that are accepted from `from_s` on, the shortest first.
 fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
+    play(workload, from_s).0
+}
+
+/// The same, with the bytes on air by kind.
+fn play(workload: Workload, from_s: f64) -> (Vec<f64>, BTreeMap<String, i64>) {
+    workload
+        .save(
+            &std::path::Path::new("/tmp/trees/w")
+                .join(std::thread::current().name().unwrap().rsplit(':').next().unwrap()),
+        )
+        .unwrap();
     let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() }).unwrap();
+    let mut mesh =
+        Mesh::new(Arc::clone(&script), Options { tuning, counts_kinds: true, ..Options::default() }).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
@@ -54,7 +67,7 @@ fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
     let lives = summary.lives.iter().filter(|life| life.accepted_s >= from_s);
     let mut waits_s = Vec::from_iter(lives.map(|life| life.delivered_s - life.accepted_s));
     waits_s.sort_by(f64::total_cmp);
-    waits_s
+    (waits_s, inside.spending.bytes_by_kind().into_iter().collect())
 }
 
 #[test]
@@ -80,4 +93,64 @@ fn a_grid_of_fifty_recovers_from_its_cold_start() {
 #[test]
 fn a_grid_of_sixty_recovers_from_its_cold_start() {
     assert_grid_recovers_from_its_cold_start(60);
+}
+
+fn road(sensors: i32) -> Vec<(i32, i32)> {
+    (0..=sensors).map(|x| (x, 0)).collect()
+}
+
+/// Each sensor sends a reading this often, up to the same end.
+fn slow_down(workload: &mut Workload, every_s: f64) {
+    for row in &mut workload.traffic {
+        (row.at_s, row.count) = (row.at_s * every_s / row.every_s, (row.count as f64 * row.every_s / every_s) as u64);
+        row.every_s = every_s;
+    }
+}
+
+#[test]
+fn routes_leave_the_faint_links_that_would_save_a_hop() {
+    let mut workload = mesh(&road(12), 3.0, 2400.0);
+    workload.contacts.iter_mut().filter(|one| one.b.0 - one.a.0 == 3).for_each(|one| one.loss = 0.6);
+    let waits_s = waits_s(workload, 1500.0);
+    let late_s = waits_s[waits_s.len() * 9 / 10];
+    assert!(late_s < 15.0, "a tenth of the readings take over {late_s:.1} s");
+}
+
+#[test]
+fn a_receipt_covers_many_readings_however_seldom_they_come() {
+    let mut workload = mesh(&road(3), 1.0, 18_000.0);
+    slow_down(&mut workload, 450.0);
+    let bytes = play(workload, 0.0).1;
+    let [receipts, readings] = ["Notice reading", "Run Forward reading"].map(|kind| bytes[kind]);
+    assert!(receipts < readings / 2, "{receipts} bytes of receipts for {readings} of readings");
+}
+
+/// Each hears the post and the two beside it.
+fn bowl(sensors: i32, sending_s: f64) -> Workload {
+    let mut workload = mesh(&road(sensors), f64::INFINITY, sending_s);
+    workload.contacts.retain(|one| one.a == POST || one.b.0 - one.a.0 == 1);
+    workload
+}
+
+#[test]
+fn sensors_that_first_hear_each_other_late_do_not_take_that_for_movement() {
+    let mut workload = bowl(12, 1200.0);
+    workload.faults = vec![Fault { at_s: 600.0, node: POST, kind: FaultKind::PowerLoss, for_s: 300.0, value: 0.0 }];
+    assert_eq!(play(workload, 0.0).1.get("Run Copy reading"), None);
+}
+
+#[test]
+fn a_post_finds_devices_that_send_nothing_without_asking_each_sensor() {
+    let mut workload = mesh(&road(4), 1.0, 300.0);
+    let task = |to| Traffic { at_s: 300.0, from: POST, to, kind: Class::Task, count: 1, ..workload.traffic[0].clone() };
+    workload.traffic = [3, 5].map(|to| task(NodeId(to))).into();
+    assert_eq!(play(workload, 0.0).1.get("Gossip Lookup"), None);
+}
+
+#[test]
+fn a_call_that_welcomes_many_to_far_seats_keeps_to_the_mtu() {
+    let mut workload = mesh(&road(300), f64::INFINITY, 0.0);
+    workload.radios[0] = Radio { rate_bps: 50_000, overhead_us: 2000.0, ..workload.radios[0].clone() };
+    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
+    Mesh::new(script, Options { tuning, ..Options::default() }).unwrap().run_until(12.0).unwrap();
 }

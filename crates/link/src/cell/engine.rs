@@ -20,7 +20,7 @@ use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, Rad
 
 /// A handshake, two hellos and the short datagrams around them take about so many full frames.
 const MEETING_FRAMES: u32 = 3;
-/// The checks on one peer take one part in this many of a duty cycle, at most.
+/// The checks on all peers take one part in this many of a duty cycle, at most.
 const CHECKS_PART: u32 = 16;
 /// Where other cells drown a peer, its silence means less, and must last so many times as long.
 const CHECKS_AMID_RIVALS: u32 = 4;
@@ -84,7 +84,9 @@ impl ModemEngine for Cell {
     }
 
     fn check(&mut self, peer: NodeId, silence: Duration) {
-        let affordable = self.channel.time_to_earn(self.station.timing.airtime(KNOCK_BYTES)) * CHECKS_PART;
+        let affordable = self.channel.time_to_earn(self.station.timing.airtime(KNOCK_BYTES))
+            * CHECKS_PART
+            * self.meetings.len() as u32;
         let silence = if self.station.is_amid_rivals() { silence * CHECKS_AMID_RIVALS } else { silence };
         self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.check(silence.max(affordable)));
     }

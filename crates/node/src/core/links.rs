@@ -210,7 +210,11 @@ impl Outbound for Core {
         // A trail that no lookup waits for is only left by the readings that follow it.
         let is_idle = |way: &Way| !self.common.router.was_sought(way.destination);
         Record::is_talk(record)
-            || matches!(Record::from_bytes(record), Ok(Record::Gossip(Gossip::Trails(ways))) if ways.iter().all(is_idle))
+            || match Record::from_bytes(record) {
+                Ok(Record::Gossip(Gossip::Trails(ways))) => ways.iter().all(is_idle),
+                Ok(Record::Gossip(gossip)) => !matches!(gossip, Gossip::Lookup(_)),
+                _ => false,
+            }
     }
 
     fn is_awaited_by(&mut self, peer: NodeId) -> bool {

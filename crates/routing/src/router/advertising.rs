@@ -133,6 +133,7 @@ impl Router {
             }
         }
         self.choose_nearest_post();
+        self.report_those_behind(now);
         if now - self.tidied_at > FORGET_AFTER / 4 {
             self.tidied_at = now;
             self.gradients.retain(|one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);

@@ -6,6 +6,7 @@ mod narrows;
 mod nearest;
 mod outlets;
 mod paying;
+mod reporting;
 mod trailing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,6 +80,9 @@ struct Neighbour {
     /// The destinations whose trails it has yet to hear of.
     trails_found: BTreeSet<NodeId>,
     trails_lost: BTreeSet<NodeId>,
+    /// It has told of a trail to another node, and it has been told of one. See [`reporting`].
+    is_relay: bool,
+    takes_me_for_relay: bool,
     /// The posts that it calls stalled, and those that it has been told are.
     stalled: Vec<NodeId>,
     told_stalled: Vec<NodeId>,
@@ -289,6 +293,8 @@ impl Router {
             refreshes: BTreeMap::new(),
             trails_found: BTreeSet::new(),
             trails_lost: BTreeSet::new(),
+            is_relay: false,
+            takes_me_for_relay: false,
             stalled: Vec::new(),
             told_stalled: Vec::new(),
         };
@@ -364,9 +370,12 @@ impl Router {
             Gossip::Stalled(posts) => self.hear_stalled(from, posts),
             Gossip::Lookup(lookup) => self.hear_lookup(from, &lookup, now),
             Gossip::Trails(ways) => {
+                let has_others = ways.iter().any(|way| way.destination != from);
+                self.neighbours.entry(from).and_modify(|one| one.is_relay |= has_others);
                 for Way { destination, cost } in ways {
                     self.hear_trail(Hop { via: from, cost: cost::sum(cost, link_cost) }, destination, now);
                 }
+                self.report_those_behind(now);
             }
             Gossip::TrailsLost(destinations) => {
                 for destination in destinations {

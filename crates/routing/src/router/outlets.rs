@@ -52,7 +52,10 @@ impl<'a> Outlets<'a> {
             let is_lift = hubs_only && self.role == Role::Sensor;
             let is_due = match key.root {
                 Some(root) => {
-                    pending.askers.iter().any(|&asker| asker != peer) && (is_lift || self.is_on_tree(peer, root))
+                    pending.askers.iter().any(|&asker| asker != peer)
+                        && (is_lift
+                            || self.is_on_tree(peer, root)
+                                && (peer == key.destination || !self.ends_tree(peer, neighbour)))
                 }
                 None => {
                     let has_it =
@@ -81,6 +84,12 @@ impl<'a> Outlets<'a> {
     fn is_on_tree(&self, peer: NodeId, root: NodeId) -> bool {
         let Some(gradient) = self.gradients.get(root) else { return true };
         gradient.selected.is_none_or(|next| next.via == peer) || gradient.candidates.iter().all(|one| one.via != peer)
+    }
+
+    /// Whether it would have [reported](super::reporting) anybody who is behind it, and leads to no hub.
+    fn ends_tree(&self, peer: NodeId, link: &Neighbour) -> bool {
+        let mut ways = ways_to(self.gradients, Kind::Post).chain(ways_to(self.gradients, Kind::Carrier));
+        link.pace.is_in_rounds && link.role == Role::Sensor && !link.is_relay && ways.all(|via| via != peer)
     }
 
     /// Whether a sensor next to this one, with a lower number, is as near to `hub`, and so will tell it.

@@ -14,6 +14,8 @@ impl Router {
     pub fn leave_trail(&mut self, source: NodeId, next: NodeId) {
         if if source == self.me { self.told_of_me.insert(next) } else { self.trails.tell(source, next) } {
             self.tell_of_trail(next, source, true);
+        } else if self.neighbours.get(&next).is_some_and(|one| one.pace.is_in_rounds && !one.trails_found.is_empty()) {
+            self.talkative.insert(next);
         }
     }
 
@@ -89,7 +91,7 @@ impl Router {
         self.talkative.insert(peer);
     }
 
-    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
+    pub(super) fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
         if self.trails.is_full()
             && self.trails.get(destination).is_none()
             && let Some(oldest) = self.trails.oldest()

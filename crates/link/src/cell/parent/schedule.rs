@@ -128,8 +128,11 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         room.lengthen(&backlogs, claims, &mut grants, timing);
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
         let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
-        let frames = if others.first().is_some_and(|&index| claims[index].is_lent) { LEAST_LENT_FRAMES + 1 } else { 1 };
-        room.round = room.round.min(for_others.max(timing.turn(frames * timing.frame_bytes) + room.guard));
+        let bytes = match others.iter().find(|&&index| claims[index].turn_bytes > 0) {
+            Some(&first) if claims[first].is_lent => (LEAST_LENT_FRAMES + 1) * timing.frame_bytes,
+            first => first.map_or(0, |&first| Size::at_least(first_frame(first)).bytes()).max(timing.frame_bytes),
+        };
+        room.round = room.round.min(for_others.max(timing.turn(bytes) + room.guard));
     }
     let mut raise = |index: usize, most_data: usize, turn_bytes: usize| {
         room.raise(&claims[index], &mut grants[index], most_data, turn_bytes, timing)
@@ -341,6 +344,15 @@ mod tests {
         claims.extend([claim(Rank::OnlyCopy, 105, 60), claim(Rank::Urgent, 900, 100)]);
         let turns = turns(&claims);
         assert_eq!((&turns[..3], &turns[20..]), (&[240, 240, 0][..], &[60, 100][..]));
+    }
+
+    /// Nobody passes the first in line, so a round that was too short for it would stay empty.
+    #[test]
+    fn urgent_data_that_cannot_go_leaves_room_for_the_first_turn() {
+        let failing = Claim { rank: Rank::Urgent, ..claim(Rank::Normal, 200, KNOCK_BYTES) };
+        let slow = Timing { byte: 2 * LORA.byte, ..LORA };
+        let grants = schedule(&[claim(Rank::Normal, 100, 352), failing], ROOM, &slow);
+        assert_eq!(grants[0].and_then(|grant| grant.turn).map(Size::bytes), Some(352));
     }
 
     /// A levelled turn has no byte in the call for its size, so one of another size would take a full call past the MTU.
