@@ -60,6 +60,7 @@ fn play(workload: Workload, from_s: f64) -> (Vec<f64>, BTreeMap<String, i64>) {
     let mut mesh =
         Mesh::new(Arc::clone(&script), Options { tuning, counts_kinds: true, ..Options::default() }).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
+    let bytes = mesh.spending().bytes_by_kind().into_iter().collect();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
     assert!(summary.verdicts.iter().all(|one| one.kept || one.promise == Promise::Prompt), "{summary}");
@@ -67,7 +68,7 @@ fn play(workload: Workload, from_s: f64) -> (Vec<f64>, BTreeMap<String, i64>) {
     let lives = summary.lives.iter().filter(|life| life.accepted_s >= from_s);
     let mut waits_s = Vec::from_iter(lives.map(|life| life.delivered_s - life.accepted_s));
     waits_s.sort_by(f64::total_cmp);
-    (waits_s, inside.spending.bytes_by_kind().into_iter().collect())
+    (waits_s, bytes)
 }
 
 #[test]
