@@ -50,12 +50,6 @@ fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
 
 /// The same, with the bytes on air by kind.
 fn play(workload: Workload, from_s: f64) -> (Vec<f64>, BTreeMap<String, i64>) {
-    workload
-        .save(
-            &std::path::Path::new("/tmp/trees/w")
-                .join(std::thread::current().name().unwrap().rsplit(':').next().unwrap()),
-        )
-        .unwrap();
     let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
     let mut mesh =
         Mesh::new(Arc::clone(&script), Options { tuning, counts_kinds: true, ..Options::default() }).unwrap();

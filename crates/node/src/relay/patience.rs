@@ -15,8 +15,6 @@ use crate::flow::Holdings;
 pub(super) const IDLE_AFTER: Duration = Duration::from_secs(130);
 /// A source that sends seldom has more patience, and is given one part in this many of that if it is longer.
 const IDLE_PARTS: u32 = 5;
-/// Pieces that come within this time are one batch.
-const BATCH: Duration = Duration::from_secs(5);
 
 /// When a holder expects the next receipt of a flow, or its destination owes one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,8 +27,6 @@ pub struct NextReceipt {
     /// When the latest piece came, and its number.
     active_at: Instant,
     latest: Option<Seq>,
-    /// The usual lull between pieces, in seconds.
-    period_s: u16,
     has_had_word: bool,
     /// A stalled post has told the source that this piece waits unread.
     pub(super) told_unread: Option<Seq>,
@@ -70,33 +66,20 @@ impl NextReceipt {
     }
 
     pub(super) fn handle_pieces(&mut self, patience: Patience, now: Instant) {
-        self.handle_activity(now);
+        self.active_at = now;
         self.set_patience(patience, now);
     }
 
     /// A holder has this `patience` now, and `latest` is its highest piece.
     pub(super) fn handle_review(&mut self, patience: Patience, latest: Option<Seq>, now: Instant) {
         if latest > self.latest {
-            self.handle_activity(now);
-            self.latest = latest;
+            (self.active_at, self.latest) = (now, latest);
         }
         self.set_patience(patience, now);
     }
 
-    pub(super) fn period(self) -> Duration {
-        Duration::from_secs(self.period_s.into())
-    }
-
     fn idle_at(self) -> Instant {
         self.active_at + IDLE_AFTER.max(self.patience.span() / IDLE_PARTS)
-    }
-
-    fn handle_activity(&mut self, now: Instant) {
-        let lull = now - std::mem::replace(&mut self.active_at, now);
-        if lull > BATCH && self.latest.is_some() {
-            let period = if self.period_s == 0 { lull } else { (3 * self.period() + lull) / 4 };
-            self.period_s = u16::try_from(period.as_secs()).unwrap_or(u16::MAX);
-        }
     }
 
     fn set_patience(&mut self, patience: Patience, now: Instant) {

@@ -8,6 +8,7 @@ use embermesh_wire::Patience;
 
 use super::patience::{IDLE_AFTER, is_receipt_asked_for};
 use super::plan::Planner;
+use crate::flow::Flow;
 use crate::neighbour::Neighbour;
 
 /// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
@@ -41,11 +42,25 @@ impl Planner<'_> {
         };
         let by_air = frame * FRAMES_WAITED;
         // Each receipt is to cover some ten readings or more, however seldom they come.
-        let by_period =
-            flow.relay.receipt.period() * READINGS_COVERED * u32::from(self.common.tuning.engine == Engine::Rounds);
+        let by_period = self.period(flow).unwrap_or_default()
+            * READINGS_COVERED
+            * u32::from(self.common.tuning.engine == Engine::Rounds);
         let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
         (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_receipt_asked_for(flow))
             .then(|| Patience::within(by_air.min(by_lifetime).min(by_period.max(Patience::USUAL.span()))))
+    }
+
+    /// About how far apart a source's readings are. A flow that has been emptied is forgotten, but its numbers go on from the start.
+    fn period(&self, flow: &Flow) -> Option<Duration> {
+        let (first, last) = (flow.get(flow.held().first()?)?, flow.get(flow.held().last()?)?);
+        let (span, pieces) = match last.seq - first.seq {
+            0 => (self.common.clock.uptime(), if last.seq == 0 { 0 } else { last.seq + 1 }),
+            apart => (
+                self.common.clock.least_age(first.stamp).saturating_sub(self.common.clock.least_age(last.stamp)),
+                apart,
+            ),
+        };
+        span.checked_div(u32::try_from(pieces).ok()?)
     }
 
     /// Whether there is room to go on keeping the flow, and its way back is likely to last.
