@@ -82,8 +82,10 @@ impl Child {
                 is_last: !call.terms.books && now + turn.end + call.terms.tail(&station.timing) == round_ends,
             });
         }
-        // A parent that invites a child which it has met has forgotten that.
-        let is_unanswered = self.asking.is_waiting() || self.asking.has_failed() || welcome.is_some();
+        // A parent that invites a child which it has met has forgotten that, unless the call is a replay.
+        let is_invited = self.joining.is_none() && welcome.is_some_and(|welcome| welcome.answer.is_empty());
+        self.disowned = self.disowned.max(is_invited.into());
+        let is_unanswered = self.asking.is_waiting() || self.asking.has_failed() || self.disowned > 0;
         if is_unanswered
             && self.joining.is_none()
             && self.sent_name.take_if(|name| call.disowned.contains(name)).is_some()
