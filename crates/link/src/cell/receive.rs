@@ -208,7 +208,10 @@ impl Cell {
             true => now + (ends_at - now).saturating_sub(call.terms.guard()) + timing.margin() + timing.answer(),
             false => ends_at,
         };
+        let was_free_at = self.station.floor.free_at().max(now);
         self.station.floor.amend(caller, now, until);
+        // A tail is no load, or one order would pass for a full mesh, whose bookings and rests would then hold it up.
+        self.station.floor.leave_out(call.terms.tail(&timing).min(until - was_free_at));
         let is_expected =
             self.expected.is_none_or(|it| it == call.from.node) || self.station.floor.settled_at() <= ends_at;
         // The next call of a parent that takes no bookings contends like any other.

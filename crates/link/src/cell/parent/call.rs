@@ -52,12 +52,14 @@ impl Parent {
     /// Call it once [`Self::call_at`] has come. There may turn out to be nothing to say.
     pub fn call(&mut self, heading: Heading, duty: &Duty, station: &mut Station, source: &mut dyn Outbound) -> Step {
         let (now, timing, crowd) = (station.now, station.timing, self.crowd());
-        if self.tail.is_some() {
-            let call = self.call_in_tail(duty, station, source);
-            return call.map_or(Step::WaitUntil(now), |call| Step::Sent(self.send(&call, false, station)));
+        let books_tail = self.tail.as_ref().map(|(_, head)| head.terms.books);
+        match self.call_in_tail(duty, station, source) {
+            Some(call) => return Step::Sent(self.send(&call, false, station)),
+            None if books_tail == Some(true) => return Step::WaitUntil(now),
+            None => self.is_closing = books_tail.is_some(),
         }
         self.pace.follow_crowd(crowd, duty, station);
-        let (is_crowd, is_reply) = (self.pace.books, self.speaker(now).is_some());
+        let (is_crowd, is_reply) = (self.pace.books, self.speaker(now).is_some() || self.is_closing);
         self.speaker = None;
         let books = is_crowd || heading.lent.is_some();
         let affordable =
@@ -142,7 +144,8 @@ impl Parent {
         if (station.role.is_carrier() || !books) && !self.pace.is_thrifty() {
             room.shorten(&claims, (pause, self.counter), &timing);
         }
-        let has_air = !self.pace.is_thrifty()
+        let has_air = !self.is_closing
+            && !self.pace.is_thrifty()
             && affordable[Lane::Normal as usize] >= 2 * timing.burst() as usize * timing.frame_bytes;
         let waiting = seats.iter().copied().zip(&mut claims).filter(|_| has_air && heading.lent.is_none());
         let tail = self.plan_tail(waiting, &mut room, station, source);
@@ -283,6 +286,9 @@ impl Parent {
             timing.guard() + if is_lent { LAG } else { timing.lag } + call.round(&timing)
         };
         station.send(datagram.len(), follows);
+        if !seats.is_empty() {
+            station.floor.leave_out(tail);
+        }
         let is_in_tail = seats.is_empty() && !tail.is_zero();
         if !is_lent && !is_in_tail && (!seats.is_empty() || datagram.len() > LEAST_CALL_BYTES + PLAIN_CALL_BYTES) {
             station.rest_after(timing.airtime(datagram.len()) + follows);

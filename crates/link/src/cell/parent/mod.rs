@@ -60,6 +60,8 @@ pub struct Parent {
     round: Option<Round>,
     /// When the next call of the round's tail is due, and the head of the last.
     tail: Option<(Instant, Call)>,
+    /// Its latest call, or the one that is being written, ends a tail, and gives the turns that acknowledge it.
+    is_closing: bool,
     pace: Pace,
     /// The child that has spoken last and has had no call since, and when that was.
     speaker: Option<(Seat, Instant)>,

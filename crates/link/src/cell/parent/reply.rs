@@ -36,7 +36,8 @@ impl Parent {
     pub(super) fn reply_at(&self, station: &Station) -> Option<Instant> {
         let (now, member) = (station.now, &self.members[usize::from(self.speaker(station.now)?)]);
         let is_due = member.due().into_iter().any(|due| due <= now);
-        let awaits_gap = member.asked.is_some() && now < self.pace.free_at[Lane::Urgent as usize];
+        let awaits_gap = (member.asked.is_some() || self.is_closing && member.owed.is_none())
+            && now < self.pace.free_at[Lane::Urgent as usize];
         (is_due && !awaits_gap && !station.floor.is_held(now)).then_some(self.pace.synced_at)
     }
 

@@ -1,13 +1,14 @@
 //! The *tail* of a round: further calls, back to back, that hold only data.
 //!
 //! The first call announces them as part of its round. So the holds of the children's frames cover them too, and keep
-//! quiet those who could spoil them and cannot hear the parent. The next round collects their acknowledgements.
+//! quiet those who could spoil them and cannot hear the parent. With no bookings, the last is an ordinary call, whose turns collect
+//! the acknowledgements before any child begins to pass the data on. Otherwise the next round collects them.
 
 use embermesh_bundle::{Instant, Wire};
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
-use embermesh_hop::wire::{Call, Level, Rank, Seat, Terms};
+use embermesh_hop::wire::{Call, FRAME_OVERHEAD, Level, RIDER_BYTES, Rank, Seat, Terms};
 
 use super::Parent;
 use super::member::{Asked, Member};
@@ -17,6 +18,8 @@ use crate::{Lane, Outbound};
 
 /// What a call of a tail takes beside its data, about.
 const OVERHEAD_BYTES: usize = 36;
+/// What the custody signals for one call take, about.
+const SIGNALS_BYTES: usize = 10;
 /// An acknowledgement can tell of no more parcels than this.
 const MOST_UNACKNOWLEDGED: u64 = 16;
 
@@ -73,7 +76,7 @@ impl Parent {
         self.tail.as_ref().map(|(at, _)| *at)
     }
 
-    /// Writes that call, or ends the tail if there is nothing left for it.
+    /// Writes that call, or ends the tail if there is nothing left for it, or only the call that closes it.
     pub(super) fn call_in_tail(
         &mut self,
         duty: &Duty,
@@ -81,6 +84,9 @@ impl Parent {
         source: &mut dyn Outbound,
     ) -> Option<Call> {
         let (now, (_, mut call)) = (station.now, self.tail.take()?);
+        if call.terms.tail.get() == 1 && !call.terms.books {
+            return None;
+        }
         call.counter = self.counter.wrapping_add(1);
         call.terms = Terms { tail: Level::at_least(call.terms.tail.get() - 1), is_behind: true, ..call.terms };
         let affords = duty.allowed(station.timing.frame())[Lane::Normal as usize] <= now;
@@ -91,7 +97,11 @@ impl Parent {
             - self.far_steps(self.members.len());
         let (seats, claims) = self.claims(&Lane::ALL, station, source);
         let takes = |(seat, claim): &(Seat, Claim)| {
-            affords && claim.data_bytes > 0 && self.members[usize::from(*seat)].takes_tail(station.timing.frame_bytes)
+            // One that has missed its turn has not cleared the air around it.
+            affords
+                && !claim.is_repeat
+                && claim.data_bytes > 0
+                && self.members[usize::from(*seat)].takes_tail(station.timing.frame_bytes)
         };
         let mut waiting = Vec::from_iter(seats.into_iter().zip(claims).filter(takes));
         // A backlog holds up nobody whose data fits in one call.
@@ -106,7 +116,13 @@ impl Parent {
             let member = &mut self.members[usize::from(seat)];
             call.entries.push(member.serve(seat, claim, Grant { data_bytes, turn: None }, &Lane::ALL, now).0);
             let acknowledging = Asked { due: now, rank: claim.rank, bytes: ACKNOWLEDGING_TURN, is_lent: false };
-            member.asked = member.asked.filter(|asked| asked.due <= now).or(Some(acknowledging));
+            let mut asked = member.asked.filter(|asked| asked.due <= now).unwrap_or(acknowledging);
+            if !call.terms.books {
+                let bytes =
+                    (asked.bytes.max(FRAME_OVERHEAD + RIDER_BYTES) + SIGNALS_BYTES).min(station.timing.frame_bytes);
+                (asked.bytes, asked.rank) = (asked.bytes.max(bytes), asked.rank.min(claim.rank));
+            }
+            member.asked = Some(asked);
         }
         call.entries.sort_by_key(|entry| entry.seat);
         if call.entries.is_empty() {

@@ -68,3 +68,18 @@ fn sides_that_keep_changing_under_loss_lose_nothing_and_end_no_meeting() {
         assert_eq!(crate::security::events(&mesh), [[1, 0, 200]; 2], "seed {seed}");
     }
 }
+
+#[test]
+fn the_last_call_of_a_tail_collects_its_acknowledgement() {
+    let mut mesh = star(SUB_GHZ, 1.0, 1, 0.0);
+    run_until_met(&mut mesh);
+    mesh.run_until(mesh.seconds() + 70.0);
+    mesh.tape = Some(Vec::new());
+    mesh.send(0, 1, Lane::Urgent, 1000, 1);
+    mesh.run_until(mesh.seconds() + 2.0);
+    let tape = mesh.tape.take().unwrap();
+    let [.., call, frame] = &tape[..] else { panic!("nothing was sent") };
+    assert!(call.bytes.len() > 100 && FrameHead::parse(&frame.bytes).is_some());
+    assert_eq!(mesh.nodes[1].received.len(), 1);
+    within("the load", mesh.nodes[1].link.radio_reports(mesh.now).next().unwrap().load.into(), ..0.015);
+}
