@@ -2,9 +2,9 @@
 
 use alloc::boxed::Box;
 
-use embermesh_bundle::Role;
+use embermesh_bundle::{Instant, Role};
 
-use super::Child;
+use super::{Asking, Child};
 use crate::handshake::Party;
 use crate::meeting::Meeting;
 use crate::station::Station;
@@ -37,6 +37,13 @@ impl Child {
     pub fn is_parents_frame(&self, head: FrameHead, frame: &[u8]) -> bool {
         head.from == self.parents_handle
             && self.meeting.as_ref().is_some_and(|it| it.can_open(frame, FrameHead::ADDRESS_BYTES))
+    }
+
+    /// Its parent still takes itself for the child, and has left room for an answer. So it tells it again at once.
+    pub fn hear_former_child(&mut self, now: Instant) {
+        self.vigil.hear(now);
+        self.asking = Asking::new(self.terms);
+        self.meeting.iter_mut().for_each(|meeting| meeting.give_up_flights(now));
     }
 
     pub fn hand_over(self) -> Option<(Box<Meeting>, Vigil)> {

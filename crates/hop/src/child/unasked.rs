@@ -223,6 +223,7 @@ impl Child {
         let is_put_off = self.terms.is_behind && self.promised.is_some() && !self.was_bold;
         let doubt = match self.asking.failed {
             Some(_) => Instant::ZERO,
+            None if self.seat.is_none() => Instant::ZERO,
             None if meeting.has_flights() && !is_put_off && !self.has_rider => overdue_at(self.sent_at),
             None => {
                 let probe_at = self.vigil.probe_at().max(self.sent_at + patience);

@@ -49,7 +49,10 @@ impl Cell {
     }
 
     fn hear_frame(&mut self, head: FrameHead, frame: &[u8]) {
-        let is_for_me = head.to == self.station.handle && self.follow_sides(head, frame).is_some();
+        let is_for_me = head.to == self.station.handle;
+        if is_for_me && self.follow_sides(head, frame).is_none() {
+            return;
+        }
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
             self.speaker = self.sleepers.with_handle(head.from);

@@ -32,8 +32,7 @@ impl Cell {
         let is_sender = |(_, child): &(&NodeId, &mut Child)| child.is_parents_frame(head, frame);
         let Some((&node, child)) = self.children.iter_mut().find(is_sender) else { return Some(()) };
         if child.is_changing_sides() {
-            // The two frames have crossed. This node's will be repeated until it is answered.
-            child.vigil.hear(self.station.now);
+            child.hear_former_child(self.station.now);
             return None;
         }
         let (meeting, vigil) = self.children.remove(&node)?.hand_over()?;

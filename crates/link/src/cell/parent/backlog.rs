@@ -85,8 +85,7 @@ impl Parent {
 
     pub(super) fn has_burst(&self, call: &Call, timing: &Timing) -> bool {
         let is_long = |(seat, size, _): (_, Size, _)| size.bytes() > 2 * timing.frame_bytes && !self.is_lent(seat);
-        // The gap that a tail needs follows the call that closes it.
-        self.is_closing || call.terms.tail.get() > 0 && call.terms.books || call.turns(timing).any(is_long)
+        self.is_closing || call.terms.tail.get() > 0 || call.turns(timing).any(is_long)
     }
 
     /// The least gap after a call that takes so much `airtime`, for those who are not in the cell.
@@ -105,8 +104,8 @@ impl Parent {
             };
         let for_joiners = wanted.min(most);
         let is_long = has_burst || is_carrier && call.round(timing) > 2 * timing.frame();
-        let is_unbroken = has_burst && (call.terms.tail.get() > 0 || !call.terms.books);
-        self.bursts.count = self.bursts.count.wrapping_add(is_unbroken.into());
+        let is_unbroken = call.terms.tail.get() > 0 || has_burst && !call.terms.books;
+        self.bursts.count = self.bursts.count.wrapping_add((is_unbroken && !self.is_closing).into());
         let yields = hears_bursts(station) && is_long || is_unbroken && self.bursts.count.is_multiple_of(BURSTS_APART);
         // A rival's first frame must be heard before the next call goes.
         let for_rivals = timing.first_frame_within(timing.frame_bytes) + timing.slot() * WAITERS_SLOTS;

@@ -1,8 +1,8 @@
 //! The *tail* of a round: further calls, back to back, that hold only data.
 //!
 //! The first call announces them as part of its round. So the holds of the children's frames cover them too, and keep
-//! quiet those who could spoil them and cannot hear the parent. With no bookings, the last is an ordinary call, whose turns collect
-//! the acknowledgements before any child begins to pass the data on. Otherwise the next round collects them.
+//! quiet those who could spoil them and cannot hear the parent. With no bookings, the last of the data goes in an ordinary call, whose turns
+//! collect the acknowledgements before any child begins to pass it on. Otherwise the next round collects them.
 
 use embermesh_bundle::{Instant, Wire};
 use embermesh_hop::seal::CallSeal;
@@ -84,9 +84,6 @@ impl Parent {
         source: &mut dyn Outbound,
     ) -> Option<Call> {
         let (now, (_, mut call)) = (station.now, self.tail.take()?);
-        if call.terms.tail.get() == 1 && !call.terms.books {
-            return None;
-        }
         call.counter = self.counter.wrapping_add(1);
         call.terms = Terms { tail: Level::at_least(call.terms.tail.get() - 1), is_behind: true, ..call.terms };
         let affords = duty.allowed(station.timing.frame())[Lane::Normal as usize] <= now;
@@ -104,6 +101,10 @@ impl Parent {
                 && self.members[usize::from(*seat)].takes_tail(station.timing.frame_bytes)
         };
         let mut waiting = Vec::from_iter(seats.into_iter().zip(claims).filter(takes));
+        let bytes: usize = waiting.iter().map(|(_, claim)| claim.data_bytes).sum();
+        if !call.terms.books && bytes <= station.timing.frame_bytes - OVERHEAD_BYTES {
+            return None;
+        }
         // A backlog holds up nobody whose data fits in one call.
         waiting.sort_by_key(|(_, claim)| (claim.data_bytes > room, claim.rank != Rank::Urgent, claim.due));
         for (seat, claim) in waiting {

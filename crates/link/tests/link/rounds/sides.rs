@@ -83,3 +83,17 @@ fn the_last_call_of_a_tail_collects_its_acknowledgement() {
     assert_eq!(mesh.nodes[1].received.len(), 1);
     within("the load", mesh.nodes[1].link.radio_reports(mesh.now).next().unwrap().load.into(), ..0.015);
 }
+
+#[test]
+fn a_change_that_was_not_heard_is_told_again_when_the_former_child_speaks() {
+    let mut mesh = island(with_jitter(SUB_GHZ, 400), 0.0, 1);
+    mesh.set_hops(0, 3);
+    mesh.set_hops(1, 2);
+    mesh.run_until(mesh.seconds() + 20.0);
+    let mut is_first = true;
+    mesh.filter =
+        Some(Box::new(move |datagram| FrameHead::parse(&datagram.bytes).is_none() || !std::mem::take(&mut is_first)));
+    [0, 1].into_iter().for_each(|from| mesh.send(from, 1 - from, Lane::Normal, 40, 1));
+    mesh.run_until(mesh.seconds() + 2.5);
+    assert_eq!(crate::security::events(&mesh), [[1, 0, 1]; 2]);
+}
