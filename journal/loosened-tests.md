@@ -921,3 +921,14 @@ A second reader, who ran nothing, found the script as strict, and the quarantine
 `sensors_leave_the_channel_to_a_passing_drone_and_not_to_one_that_stays` had four sensors, which are [no longer hushed](rounds-among-carriers.md). It is now
 `a_dense_island_leaves_the_channel...`, whose two busy sensors also hear four idle ones, with the same three limits. The old mesh has a test of its own, which demands that its lanes
 stay open. No second reader has checked this yet.
+
+## Leaves
+
+None of these changes a verdict on a mesh without leaves. No second reader has checked them yet.
+
+| change | why |
+| --- | --- |
+| The samples of `tests::formats` leave out certificates that name a leaf. | The samples are found by feeding noise to the decoder, which now accepts one more value of a certificate's rights. The released fixtures are untouched. **Looser:** releases before 0.7.0 cannot read that value, and the wire's version was not raised. The manual says to upgrade first. |
+| The checker takes no leaf for a second disk, and no path through one. A leaf that hears several nodes counts as joined to one, which leads to the first post if any does. | It relays nothing, and has one parent. |
+| A leaf counts as a node with no battery whose clock is always wrong. Its readings may be late by its time off, and by a sixteenth of the time before that. | It has no wall clock, and writes its running time at such intervals. Its tasks get no such excuse. |
+| After its destination has lost a disk, a message may stay in doubt if its source is a leaf that has restarted or let it lapse, or if its destination is a leaf that has restarted again. | A leaf cannot prove its time off, and keeps one age for all of a flow's lapsed messages. **Looser than for a node** in that last part. Before the excuse, 16 of 3,000 seeds failed so. |

@@ -424,6 +424,8 @@ pub enum Refusal {
     BadLifetime,
     #[error("this node is not certified to issue tasks")]
     NotAnIssuer,
+    #[error("that node is a leaf, which takes only tasks, and only from a post")]
+    NotForALeaf,
     #[error("only a post that is certified to issue tasks can publish plans")]
     NotAPlanner,
     #[error("the plan cannot be used: {fault}")]

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use embermesh_bundle::{NodeId, Role};
-use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_list};
+use embermesh_bundle::NodeId;
+use embermesh_daemon::fleet::{Changes, Fleet, LEAFS_CREDENTIALS, LEAFS_STORE, Member, Position, read_list};
 use embermesh_daemon::settings::Settings;
+use embermesh_workload::Kind;
 
 use crate::node::AllSettings;
 use crate::words::list;
@@ -22,9 +23,9 @@ pub struct Args {
     /// Enrol one node under this number
     #[arg(long, requires = "role", value_parser = clap::value_parser!(u32).range(1..))]
     node: Option<u32>,
-    /// sensor, drone, truck or post
+    /// sensor, drone, truck, post, or leaf for a sensor on a microcontroller
     #[arg(long, conflicts_with_all = ["list", "replace"])]
-    role: Option<Role>,
+    role: Option<Kind>,
     /// Whether it may issue tasks [default: yes for a post, no for the others]
     #[arg(long, value_name = "YES|NO", value_parser = clap::builder::BoolishValueParser::new())]
     #[arg(num_args = 0..=1, default_missing_value = "yes", conflicts_with_all = ["list", "replace"])]
@@ -76,7 +77,7 @@ fn wanted(args: &Args) -> Result<Vec<Member>> {
         return Ok(members);
     }
     let one = args.node.zip(args.role).map(|(node, role)| {
-        let member = Member::new(NodeId(node), role);
+        let member = Member::of_kind(NodeId(node), role);
         Member { issuer: args.issuer.unwrap_or(member.issuer), position: args.position, ..member }
     });
     Ok(one.into_iter().collect())
@@ -88,8 +89,23 @@ fn report(Changes { enrolled, updated, moved, announcements }: &Changes, fleet: 
         _ if nodes.len() <= MOST_NODES_NAMED => format!("nodes {}", list(nodes)),
         _ => format!("{} nodes", nodes.len()),
     };
-    if let Some(&first) = enrolled.first() {
+    let first_of = |nodes: &[NodeId], is_leaf: bool| {
+        nodes.iter().copied().find(|&node| fleet.member(node).is_ok_and(|member| member.is_leaf == is_leaf))
+    };
+    if !enrolled.is_empty() {
         println!("enrolled {}", name(enrolled));
+    }
+    if let Some(folder) = first_of(enrolled, true).map(|leaf| fleet.folder_of(leaf)) {
+        println!(
+            "  Flash each leaf's credentials, such as {}, and keep no copy.",
+            folder.join(LEAFS_CREDENTIALS).display()
+        );
+        match folder.join(LEAFS_STORE).exists() {
+            true => println!("  Erase its store, and write its {LEAFS_STORE} at the start of that, only this once."),
+            false => println!("  Erase its store, and leave that blank."),
+        }
+    }
+    if let Some(first) = first_of(enrolled, false) {
         println!(
             "  Move each one's folder, such as {}, to its machine, and keep no copy.",
             fleet.folder_of(first).display()
@@ -100,8 +116,13 @@ fn report(Changes { enrolled, updated, moved, announcements }: &Changes, fleet: 
         println!("  A deployed node needs no new credentials. It learns of newcomers when they are announced.");
         println!("  For names and positions to show at a post or a truck, copy its members.csv to it and restart it.");
     }
-    if let Some(&first) = moved.first() {
+    if !moved.is_empty() {
         println!("moved {}", name(moved));
+    }
+    if first_of(moved, true).is_some() {
+        println!("  Flash each leaf's {LEAFS_CREDENTIALS} again, or drones show its alerts at the old place.");
+    }
+    if let Some(first) = first_of(moved, false) {
         println!(
             "  Copy each sensor's own list, such as {}, to it and restart it.",
             fleet.folder_of(first).join(Settings::default().members).display()

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use embermesh_bundle::{NodeId, Role};
-use embermesh_daemon::fleet::{Fleet, NewJointKey, NewKeys};
+use embermesh_daemon::fleet::{Fleet, LEAFS_CREDENTIALS, NewJointKey, NewKeys};
 
 use crate::enrol::ask_for_backup;
 
@@ -59,7 +59,13 @@ pub fn rotate(args: Args) -> Result<ExitCode> {
     }
     let NewKeys { announcement, revocation } = fleet.rotate_keys(node)?;
     println!("node {node} has new keys");
-    println!("  1. Copy {} to it, and restart it.", fleet.folder_of(node).join("credentials").display());
+    match fleet.member(node)?.is_leaf {
+        true => println!(
+            "  1. Flash {}, and leave its store alone.",
+            fleet.folder_of(node).join(LEAFS_CREDENTIALS).display()
+        ),
+        false => println!("  1. Copy {} to it, and restart it.", fleet.folder_of(node).join("credentials").display()),
+    }
     println!("  2. At any node: embermesh publish {}", announcement.display());
     println!("  3. To end the old keys: embermesh publish {}", revocation.display());
     ask_for_backup(&fleet);

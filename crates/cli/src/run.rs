@@ -31,6 +31,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { workload, out, tuning, share, emulator, keep_nodes } = args;
     let script = Arc::new(Script::new(Workload::load(&workload)?));
+    anyhow::ensure!(
+        script.workload.leaves.is_empty(),
+        "{}: leaves can be played only by `embermesh sim`",
+        workload.display()
+    );
     crate::compile::warn_of_strain(&script.workload, embermesh_node::Tuning::from(tuning).engine);
     let (program, share) = (std::env::current_exe()?, share.unwrap_or(Share::WHOLE));
     let options = Options { program, workload, out, tuning: tuning.into(), share, emulator, keep_nodes, console: None };

@@ -191,6 +191,10 @@ pub struct TimeReport {
 wire_struct!(TimeReport { unix_ms, is_confirmed, wall_lead_ms, run });
 
 impl TimeReport {
+    pub fn unix_ms(&self) -> i64 {
+        self.unix_ms
+    }
+
     /// What its sender's wall clock read.
     pub fn wall_ms(&self) -> i64 {
         self.unix_ms.saturating_add(self.wall_lead_ms)

@@ -14,6 +14,8 @@ use crate::wire::{Incarnation, VERSION};
 
 /// The usual length of an offer or an answer.
 pub const HANDSHAKE_BYTES: usize = 52;
+/// The version of the records in the lanes.
+pub const DIALECT: u8 = 2;
 
 /// One start of one node. A handshake is bound to both, so none can be replayed after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,9 @@ pub struct Repertoire {
 wire_struct!(Repertoire { oldest, newest, features });
 
 impl Repertoire {
+    /// This release's, with no optional feature.
+    pub const PLAIN: Self = Self { oldest: DIALECT, newest: DIALECT, features: 0 };
+
     pub fn agree(self, other: Self) -> Option<Dialect> {
         let version = self.newest.min(other.newest);
         (version >= self.oldest.max(other.oldest))
@@ -63,13 +68,13 @@ impl Repertoire {
     }
 }
 
-/// The limits of a device that never relays or mirrors. The handshake carries them, and no node acts on them yet.
+/// What a leaf tells its parent. It listens only after it has spoken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leaf {
-    pub longest_record: u16,
-    pub longest_turn: u16,
+    /// It speaks at least this often.
+    pub period_s: u16,
 }
-wire_struct!(Leaf { longest_record, longest_turn });
+wire_struct!(Leaf { period_s });
 
 /// This end of every handshake.
 pub struct Own {

@@ -20,6 +20,13 @@ const LONGEST_BURST: Duration = Duration::from_millis(1600);
 const MOST_FRAMES: u32 = 12;
 /// About the length of a frame that holds one reading.
 const USUAL_FRAME_BYTES: usize = 64;
+/// What a radio adds to each datagram.
+pub const FRAMING_BYTES: u64 = 16;
+/// The smallest MTU that holds a handshake.
+pub const MIN_MTU: usize = 240;
+/// On a slow radio frames stay below the MTU, so that an urgent record does not wait long behind one.
+const LONGEST_FRAME_PICOS: u64 = 150_000_000_000;
+const LARGEST_FRAME_BYTES: u64 = 8192;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -35,6 +42,13 @@ pub struct Timing {
 }
 
 impl Timing {
+    pub fn of_modem(rate_bps: u64, mtu: usize, overhead: Duration, jitter: Duration) -> Self {
+        let picos = picos_per_byte(rate_bps);
+        let airtime = |bytes: u64| overhead + Duration::from_nanos((bytes + FRAMING_BYTES) * picos / 1000);
+        let (empty, byte) = (airtime(0), (airtime(1000) - airtime(0)) / 1000);
+        Self { empty, byte, frame_bytes: frame_bytes(picos, mtu), jitter, lag: LAG }
+    }
+
     pub fn airtime(&self, bytes: usize) -> Duration {
         self.empty + self.byte * bytes as u32
     }
@@ -125,4 +139,13 @@ impl Timing {
 /// How many whole `steps` fit in a span.
 pub fn steps_in(span: Duration, step: Duration) -> u32 {
     u32::try_from(span.as_nanos() / step.as_nanos().max(1)).unwrap_or(u32::MAX)
+}
+
+pub fn picos_per_byte(rate_bps: u64) -> u64 {
+    (8_000_000_000_000 / rate_bps.max(100)).max(1)
+}
+
+/// The length of a full frame, on any kind of radio.
+pub fn frame_bytes(picos_per_byte: u64, mtu: usize) -> usize {
+    mtu.min((LONGEST_FRAME_PICOS / picos_per_byte).min(LARGEST_FRAME_BYTES) as usize).max(MIN_MTU)
 }

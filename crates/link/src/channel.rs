@@ -3,18 +3,16 @@
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
+use embermesh_hop::timing;
 
 use crate::duty::{Duty, can_save, sustained_share};
 use crate::wire::FRAME_OVERHEAD;
-use crate::{MIN_MTU, RadioKind, RadioSpec};
+use crate::{RadioKind, RadioSpec};
 
 pub type Nanos = u64;
 pub const MILLISECOND: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1000 * MILLISECOND;
 
-/// On a slow radio frames stay below the MTU, so that an urgent record does not wait long behind one.
-const LONGEST_FRAME: Nanos = 150 * MILLISECOND;
-const LARGEST_FRAME_BYTES: u64 = 8192;
 /// Past this the hosts are the limit, not the radio, and a larger window only overflows socket buffers.
 const SHORTEST_FRAME: Nanos = 10_000;
 /// Keeps the frames in flight well within what 21 bits can number.
@@ -38,7 +36,7 @@ pub struct Channel {
 
 impl Channel {
     /// What the radio adds to each datagram.
-    pub const FRAMING_BYTES: u64 = 16;
+    pub const FRAMING_BYTES: u64 = timing::FRAMING_BYTES;
 
     pub fn new(spec: RadioSpec) -> Self {
         let price = match spec.kind {
@@ -46,7 +44,7 @@ impl Channel {
             RadioKind::Modem { overhead, .. } => overhead.as_nanos() as Nanos,
         };
         let earned_share = (spec.duty_cycle < 1.0).then(|| sustained_share(spec.duty_cycle) as f32);
-        Self { earned_share, ..Self::with(price, (8_000_000_000_000 / spec.rate_bps.max(100)).max(1), spec.mtu) }
+        Self { earned_share, ..Self::with(price, timing::picos_per_byte(spec.rate_bps), spec.mtu) }
     }
 
     /// How long a radio with nothing saved needs to earn so much airtime.
@@ -63,8 +61,7 @@ impl Channel {
     }
 
     fn with(price: Nanos, picos_per_byte: u64, mtu: usize) -> Self {
-        let quick_bytes = (LONGEST_FRAME * 1000 / picos_per_byte).min(LARGEST_FRAME_BYTES);
-        let frame_bytes = mtu.min(quick_bytes as usize).max(MIN_MTU);
+        let frame_bytes = timing::frame_bytes(picos_per_byte, mtu);
         let mut channel = Self { earned_share: None, picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch and a few short frames must fit in the radio's queue, which holds 200 ms or four datagrams.

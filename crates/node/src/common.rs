@@ -167,6 +167,10 @@ impl Common {
         self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot));
     }
 
+    pub fn meets_as_leaf(&self, peer: NodeId) -> bool {
+        self.neighbours.get(&peer).is_some_and(|one| one.is_leaf())
+    }
+
     /// Whether the meeting with a neighbour is held in rounds.
     pub fn is_in_rounds(&self, peer: NodeId) -> bool {
         self.neighbours.get(&peer).is_some_and(|one| one.is_in_rounds)

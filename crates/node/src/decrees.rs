@@ -1,6 +1,7 @@
 //! The authority's decrees enter at any one node, and each node passes them on to every neighbour that it meets.
 
 mod exchange;
+mod leaves;
 mod list;
 mod quarantine;
 pub mod queue;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{FlowId, Malformed, NodeId, Wire};
+use embermesh_bundle::{FlowId, Malformed, NodeId};
 use embermesh_trust::{Decree, Ruling};
 use embermesh_vault::NoteSlot;
 
@@ -73,13 +74,8 @@ impl Decrees {
     }
 }
 
-fn hash_of(ruling: &Ruling) -> u64 {
-    let hash = blake3::hash(&ruling.to_bytes());
-    u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
-}
-
 fn key_of(ruling: &Ruling) -> u64 {
-    u64::from(matches!(ruling, Ruling::Announce(_))) << (KEY_BITS - 1) | hash_of(ruling) >> (65 - KEY_BITS)
+    u64::from(matches!(ruling, Ruling::Announce(_))) << (KEY_BITS - 1) | ruling.hash() >> (65 - KEY_BITS)
 }
 
 /// The decrees at work, for one call. A revocation concerns every part, so it is lent them all.
@@ -209,7 +205,7 @@ impl<'a> Registrar<'a> {
             Ruling::Announce(_) => self.common.keyring.announce(decree.clone()),
         }
         let key = key_of(&decree.ruling);
-        self.decrees.digest ^= hash_of(&decree.ruling);
+        self.decrees.digest ^= decree.ruling.hash();
         self.decrees.by_key.insert(key, decree);
         key
     }

@@ -1,6 +1,6 @@
 //! Routes to single nodes, learnt from their own traffic or from a lookup, and withdrawn the way they came.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -88,8 +88,12 @@ impl Trails {
         self.broken.iter().rfind(|(node, _)| *node == destination).map(|&(_, by)| by)
     }
 
-    pub fn oldest(&self) -> Option<NodeId> {
-        self.by_destination.iter().min_by_key(|(_, trail)| trail.learnt_at).map(|(&destination, _)| destination)
+    pub fn oldest_but(&self, kept: &BTreeSet<NodeId>) -> Option<NodeId> {
+        self.by_destination
+            .iter()
+            .filter(|(node, _)| !kept.contains(node))
+            .min_by_key(|(_, trail)| trail.learnt_at)
+            .map(|(&destination, _)| destination)
     }
 
     pub fn through(&self, neighbour: NodeId) -> Vec<NodeId> {

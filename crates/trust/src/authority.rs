@@ -59,6 +59,11 @@ impl Authority {
         self.sign_certificate(node, Role::Sensor, (false, true), generation)
     }
 
+    /// The same node with the same rights, under its next keys.
+    pub fn certify_successor(&self, of: &Certificate) -> Certificate {
+        self.sign_certificate(of.node, of.role, (of.issuer, of.is_leaf), of.generation + 1)
+    }
+
     fn sign_certificate(
         &self,
         node: NodeId,

@@ -26,6 +26,24 @@ impl Ruling {
         }
     }
 
+    /// The same, and whether it is an announcement. Of two rulings with one subject, a leaf keeps the later generation's.
+    pub fn subject(&self) -> (NodeId, bool) {
+        (self.node(), matches!(self, Self::Announce(_)))
+    }
+
+    pub fn generation(&self) -> u16 {
+        match self {
+            Self::Revoke { up_to_generation, .. } => *up_to_generation,
+            Self::Announce(certificate) => certificate.generation,
+        }
+    }
+
+    /// Hellos give the exclusive or of these.
+    pub fn hash(&self) -> u64 {
+        let hash = blake3::hash(&self.to_bytes());
+        u64::from_be_bytes(core::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
     pub(crate) fn digest(&self) -> [u8; 32] {
         derive("embermesh 1 decree", &self.to_bytes())
     }

@@ -23,6 +23,9 @@ impl Image {
     /// The flash that firmware sets aside for one. It is a whole number of pages on most chips.
     pub const MOST_BYTES: usize = 4096;
 
+    /// A store that begins with these bytes has never been used, so no task can have run. Blank flash may have been erased.
+    pub const NEW_STORE: &[u8; 32] = b"embermesh: a leaf's unused store";
+
     /// The bytes hold the leaf's secrets.
     pub fn write(&self) -> Vec<u8> {
         let content = (self.location, FiledWithJoint(self.credentials.clone())).to_bytes();

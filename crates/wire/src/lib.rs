@@ -17,6 +17,7 @@ mod errand;
 mod health;
 mod hello;
 mod kind;
+mod leaf;
 pub mod logs;
 #[cfg(feature = "std")]
 mod name;
@@ -46,6 +47,7 @@ pub use health::health_in;
 pub use health::{Checkup, Figures, HEALTH_KIND};
 pub use hello::{Card, Hello, Traits};
 pub use kind::RecordKind;
+pub use leaf::{LEAFS_SPANS, leaf_takes};
 #[cfg(feature = "std")]
 pub use name::{name_extension, name_in};
 pub use notice::{Notice, Pending, SharedNotice};

@@ -18,6 +18,8 @@ pub const TAG_BYTES: usize = 12;
 pub const SIGNATURE_BYTES: usize = 64;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
 pub const NO_SHARE: u8 = u8::MAX;
+/// By this long after a deadline, the issuer has raised `overdue`.
+pub const SKIP_MARGIN_MS: u64 = 1500;
 const DATED_BIT: u8 = 6;
 const EXTENDED_BIT: u8 = 7;
 /// The extension as which a head's date is sealed.

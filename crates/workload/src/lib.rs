@@ -10,6 +10,7 @@ mod geometry;
 mod gpx;
 mod groups;
 pub mod import;
+mod leaves;
 mod limits;
 mod model;
 pub mod number;
@@ -25,6 +26,7 @@ use std::path::Path;
 
 pub use bodies::Bodies;
 pub use error::Error;
+pub use leaves::Kind;
 pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Target, Traffic, Workload};
 pub use power::{Power, Supply};
 pub use scene::{Area, Fix, Jammer, Point, Scene, Track};

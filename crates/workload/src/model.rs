@@ -1,5 +1,6 @@
 //! The workload in memory. Times are seconds from the start of the run.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -32,6 +33,8 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     /// The nodes whose wall clocks have no battery. Only tests and the fault search name any, so no file format has it.
     pub without_battery: Vec<NodeId>,
+    /// The sensors that are microcontrollers.
+    pub leaves: BTreeSet<NodeId>,
     pub plans: Vec<PlannedVisit>,
     pub targets: Vec<Target>,
     pub scene: Option<Scene>,

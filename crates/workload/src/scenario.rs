@@ -103,6 +103,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let targets = targets::targets(&scenario, &fleet, &traffic)?;
 
     let areas = fleet.areas();
+    let leaves = fleet.members.iter().filter(|member| member.is_leaf).map(|member| member.node.id).collect();
     let (nodes, tracks) = fleet.into_nodes_and_tracks();
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
@@ -114,7 +115,10 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
         targets,
         scene,
         power,
+        leaves,
         ..Workload::default()
     };
-    Ok(Workload { duration_s, seed, capacity_bound, wake_every_s, radios, nodes, contacts, traffic, faults, ..rest })
+    let workload =
+        Workload { duration_s, seed, capacity_bound, wake_every_s, radios, nodes, contacts, traffic, faults, ..rest };
+    workload.with_leaves_checked(&source.path)
 }

@@ -114,3 +114,22 @@ fn the_announcement_of_a_first_key_can_be_written_again() {
     run(folder.path(), "enrol fleet --replace 7");
     assert!(folder.path().join("fleet/decrees/announce-7-0").exists());
 }
+
+#[test]
+fn a_leaf_gets_images_to_flash_and_its_successor_no_new_store() {
+    let folder = enrolled("node,role,latitude,longitude\n1,post,,\n2,Leaf,38.5,-122.125\n");
+    let (fleet, file) = (folder.path(), |name| folder.path().join("fleet/nodes/2").join(name));
+    let image = || embermesh_trust::Image::read(&fs::read(file("credentials.bin")).unwrap()).unwrap();
+    assert!(image().credentials.certificate().is_leaf && image().location.is_some());
+    assert_eq!(fs::metadata(file("credentials.bin")).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read(file("store.bin")).unwrap(), embermesh_trust::Image::NEW_STORE);
+    assert_eq!(fs::read_dir(file("")).unwrap().count(), 2);
+    assert!(members(&folder).contains("\n2,leaf,"));
+
+    fails(fleet, "enrol fleet --node 2 --role sensor", "already enrolled as a leaf");
+    fails(fleet, "enrol fleet --node 3 --role leaf --issuer", "cannot issue tasks");
+    run(fleet, "revoke fleet 2");
+    assert!(run(fleet, "enrol fleet --replace 2").contains("leave that blank"));
+    assert!(image().credentials.certificate().is_leaf && !file("store.bin").exists());
+    assert_eq!(image().credentials.certificate().generation, 1);
+}

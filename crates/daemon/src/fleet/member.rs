@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use embermesh_bundle::{NodeId, Role};
-use embermesh_workload::{Error, Row, Table, yes_or_no};
+use embermesh_workload::{Error, Kind, Row, Table, yes_or_no};
 
 use super::Position;
 use super::layer::{self, Feature};
@@ -15,6 +15,8 @@ const EXPORTED_COLUMNS: [&str; 6] = ["x", "y", "point_x", "point_y", "wkt", "geo
 pub struct Member {
     pub node: NodeId,
     pub role: Role,
+    /// A sensor on a microcontroller.
+    pub is_leaf: bool,
     /// Whether it may issue tasks.
     pub issuer: bool,
     /// How many times its keys have been changed.
@@ -29,7 +31,24 @@ pub struct Member {
 impl Member {
     /// Posts issue tasks, and other nodes do not, unless they are enrolled otherwise.
     pub fn new(node: NodeId, role: Role) -> Self {
-        Self { node, role, issuer: role == Role::Post, generation: 0, revoked: None, position: None, name: None }
+        Self::of_kind(node, Kind { role, is_leaf: false })
+    }
+
+    pub fn of_kind(node: NodeId, Kind { role, is_leaf }: Kind) -> Self {
+        Self {
+            node,
+            role,
+            is_leaf,
+            issuer: role == Role::Post,
+            generation: 0,
+            revoked: None,
+            position: None,
+            name: None,
+        }
+    }
+
+    pub fn kind(&self) -> Kind {
+        Kind { role: self.role, is_leaf: self.is_leaf }
     }
 
     /// Whether it is revoked, and has no successor.
@@ -59,7 +78,7 @@ fn member_at(feature: &Feature) -> Result<Member, String> {
     let whole = node.split_once('.').filter(|(_, zeros)| matches!(*zeros, "0" | "00")).map_or(node, |(whole, _)| whole);
     let number = whole.parse().ok().filter(|&number| number > 0);
     let node = NodeId(number.ok_or_else(|| format!("`node`: {node:?} is not a node number from 1 to {}", u32::MAX))?);
-    let mut member = Member { position: feature.position, ..Member::new(node, role) };
+    let mut member = Member { position: feature.position, ..Member::of_kind(node, role) };
     member.name = feature.attribute("name").map(Into::into);
     if let Some(text) = feature.attribute("issuer") {
         member.issuer = yes_or_no(text).map_err(|cause| format!("`issuer`: {cause}"))?;
@@ -117,7 +136,7 @@ fn open(path: &Path) -> Result<Table, Error> {
 }
 
 fn is_role(cell: &str) -> bool {
-    cell.parse::<Role>().is_ok()
+    cell.parse::<Kind>().is_ok()
 }
 
 fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, Error>) -> Result<Vec<Member>, Error> {
@@ -129,7 +148,7 @@ fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, 
         }
         let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
         let position = position_in(row, is_in_degrees).map_err(|cause| row.error(cause))?;
-        let mut member = Member { position, generation, revoked, ..Member::new(node, role) };
+        let mut member = Member { position, generation, revoked, ..Member::of_kind(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
             member.issuer = row.flag("issuer")?;
@@ -141,7 +160,7 @@ fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, 
 pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::Result<Vec<u8>> {
     let mut table = csv::Writer::from_writer(Vec::new());
     table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude", "name", "revoked"])?;
-    for Member { node, role, issuer, generation, revoked, position, name } in members {
+    for member @ Member { node, issuer, generation, revoked, position, name, .. } in members {
         // Such a line could not be told from a row that an unclosed quote has swallowed.
         let has_role = |line: &&str| line.contains(',') && line.split(',').take(2).map(str::trim).any(is_role);
         if let Some(line) = name.iter().flat_map(|name| name.split(['\r', '\n']).skip(1)).find(has_role) {
@@ -149,7 +168,7 @@ pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::R
         }
         table.serialize((
             node,
-            role,
+            member.kind().to_string(),
             issuer,
             generation,
             position.map(|at| at.latitude),

@@ -7,10 +7,12 @@
 //! devices        the numbers of the nodes that are no posts, of which sensors and drones have a copy
 //! decrees/       changes to the fleet, signed, for `embermesh publish`
 //! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, but for a drone, members.csv
+//! nodes/42/      what to flash onto leaf 42: credentials.bin and store.bin
 //! ```
 
 mod joint;
 mod layer;
+mod leaf;
 mod member;
 mod position;
 
@@ -23,6 +25,7 @@ use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Certificate, Decree, DecreeFile, Draft, Revocations, Roster, Ruling, ensure_private};
 pub use joint::NewJointKey;
+pub use leaf::{LEAFS_CREDENTIALS, LEAFS_STORE};
 pub use member::{Member, read_list, read_members};
 pub use position::Position;
 use rayon::ThreadPoolBuilder;
@@ -121,9 +124,14 @@ impl Fleet {
         let mut members = self.members.clone();
         for new in wanted {
             let member = members.entry(new.node).or_insert_with(|| new.clone());
-            if (member.role, member.issuer) != (new.role, new.issuer) {
+            ensure!(
+                !(new.is_leaf && new.issuer),
+                "node {} is a leaf, which cannot issue tasks; nothing was changed",
+                new.node
+            );
+            if (member.kind(), member.issuer) != (new.kind(), new.issuer) {
                 let tasks = if member.issuer { "issues tasks" } else { "issues no tasks" };
-                bail!("node {} is already enrolled as a {} that {tasks}; nothing was changed", new.node, member.role);
+                bail!("node {} is already enrolled as a {} that {tasks}; nothing was changed", new.node, member.kind());
             }
             member.position = new.position.or(member.position);
             member.name = new.name.clone().or(member.name.take());
@@ -148,8 +156,12 @@ impl Fleet {
             changes.announcements = vec![announcement];
         }
         self.write_identity(&member, &self.register(&self.members)?)?;
-        self.write_settings(node)?;
-        create_data_folder(&data)?;
+        if member.is_leaf {
+            leaf::remove_store(&self.folder_of(node))?;
+        } else {
+            self.write_settings(node)?;
+            create_data_folder(&data)?;
+        }
         changes.updated.retain(|&other| other != node);
         Ok(Changes { enrolled: vec![node], ..changes })
     }
@@ -257,7 +269,10 @@ impl Fleet {
     }
 
     fn certify(&self, member: &Member, generation: u16) -> Certificate {
-        self.authority.certify(member.node, member.role, member.issuer, generation)
+        match member.is_leaf {
+            true => self.authority.certify_leaf(member.node, generation),
+            false => self.authority.certify(member.node, member.role, member.issuer, generation),
+        }
     }
 
     fn write_decree(&self, ruling: Ruling) -> Result<PathBuf> {
@@ -282,6 +297,8 @@ impl Fleet {
         self.write_identity(member, register)?;
         if self.members.contains_key(&member.node) {
             return Ok(());
+        } else if member.is_leaf {
+            return leaf::write_store(&self.folder_of(member.node));
         }
         self.write_settings(member.node)?;
         let data = self.folder_of(member.node).join(Settings::default().data);
@@ -293,6 +310,9 @@ impl Fleet {
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
+        if member.is_leaf {
+            return leaf::write_image(&folder, member, credentials, revocations);
+        }
         let mut decrees = revocations.clone();
         if let Some(joint) = &self.joint {
             credentials = self.authority.give_joint_key(&credentials, joint.generation);

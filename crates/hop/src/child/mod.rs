@@ -8,12 +8,13 @@
 //! | `need`, `forecast` | the turn that it asks for, and what it expects to have by then |
 //! | `borrow` | holding a relay's rounds inside its turns |
 //! | `sides` | changing sides within a meeting |
-//! | `sleep` | when it needs its radio |
+//! | `sleep`, `leaf` | when it needs its radio |
 
 mod borrow;
 mod forecast;
 mod hear;
 mod join;
+mod leaf;
 mod need;
 mod sides;
 mod sleep;

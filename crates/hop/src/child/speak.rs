@@ -174,6 +174,8 @@ impl Child {
         let asked = need.filter(|_| is_ready).map_or(0, |need| need.size.bytes());
         let goes_on = goes_on && is_ready;
         let rides = opening.is_reply && need.is_none() && !had_flights && sent <= overhead + RIDER_BYTES;
+        // A leaf needs the answer, to know whether more waits for it.
+        let rides = rides && station.own.leaf.is_none();
         self.has_rider = if cut.is_empty() { self.has_rider } else { rides };
         let opening = Opening { is_answered: opening.is_answered && !goes_on && !rides, ..opening };
         let hold = match opening.is_last && !goes_on {

@@ -11,6 +11,9 @@ use crate::handshake::Party;
 pub const JOIN_BYTES: usize = 25;
 pub const CERTIFICATE_BYTES: usize = 108;
 
+/// The beacons that answer a leaf's search come within so many slots.
+pub const ANSWERS_SPREAD: u32 = 24;
+
 /// A hash of a certificate, or 0 for none. It shows whether one has to be sent.
 pub type CertificateName = u8;
 
@@ -39,6 +42,28 @@ pub struct Join {
 
 impl Join {
     pub const MOST_FAILURES: u8 = 7;
+
+    /// How a leaf asks whoever hears it for a beacon. A call of its own would make it look like a parent.
+    pub fn search(from: Party) -> Self {
+        let (is_in_turn, failures, hold, jitter, shows, knows, certificate, offer) = Default::default();
+        Self {
+            from,
+            role: Role::Sensor,
+            to: NodeId::ANY_POST,
+            is_in_turn,
+            failures,
+            hold,
+            jitter,
+            shows,
+            knows,
+            certificate,
+            offer,
+        }
+    }
+
+    pub fn is_search(&self) -> bool {
+        self.to == NodeId::ANY_POST
+    }
 }
 
 impl Wire for Join {

@@ -16,7 +16,7 @@ mod tests;
 pub use call::{Answer, Beacon, Brief, CUT_OFF, Call, Depth, Entry, FAR_SEATS, PLAIN_CALL_BYTES, Seat, Terms, Welcome};
 use embermesh_bundle::Role;
 pub use frame::{FRAME_OVERHEAD, FrameHead, KNOCK_BYTES, Need, Note, RIDER_BYTES, Rank, Size};
-pub use join::{CERTIFICATE_BYTES, CertificateName, JOIN_BYTES, Join, certificate_name};
+pub use join::{ANSWERS_SPREAD, CERTIFICATE_BYTES, CertificateName, JOIN_BYTES, Join, certificate_name};
 pub use level::Level;
 
 /// What calls bear in place of a version, so that a node with another engine can name their sender.

@@ -116,7 +116,7 @@ fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
     let has_room = |neighbour: NodeId| {
         let index = case.script.index_of(neighbour);
         let used_bytes = case.peak_disk_bytes[index].map_or(all_bytes, |peak| all_bytes.min(peak + own_bytes));
-        used_bytes <= workload.nodes[index].storage_bytes / 2
+        !workload.is_leaf(neighbour) && used_bytes <= workload.nodes[index].storage_bytes / 2
     };
 
     let mut latest_s = f64::NEG_INFINITY;

@@ -161,8 +161,8 @@ fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 4] {
 }
 
 fn delivered_late(case: &Case, story: &Story) -> bool {
-    let (alive, without_battery) =
-        (story.life.offered_s..story.life.delivered_s, &case.script.workload.without_battery);
+    let (alive, workload) = (story.life.offered_s..story.life.delivered_s, &case.script.workload);
+    let without_battery = &Vec::from_iter(workload.without_battery.iter().chain(&workload.leaves).copied());
     // A board with no battery knows that its clock has stood still, and must hold back its tasks.
     let is_excused =
         story.sent.kind != Class::Task || case.troubles.has_misleading_outage(alive.clone(), without_battery);

@@ -170,7 +170,7 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
         script,
         record,
         inside,
-        troubles: Troubles::new(&script.workload.faults),
+        troubles: Troubles::new(&script.workload.faults).with_clockless(&script.workload.leaves),
         lives: history::lives(script, record),
         overtaken: FxHashSet::default(),
         peak_disk_bytes: history::peak_disk_bytes(script, record),

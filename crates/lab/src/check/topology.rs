@@ -18,6 +18,8 @@ pub(super) const OVERHEAD_BYTES: u64 = 100;
 pub(crate) struct Link {
     seconds: Range<i64>,
     ends: [u32; 2],
+    /// If its first end is a leaf, the first post. A leaf has one parent, and prefers one that leads there.
+    leafs_post: Option<u32>,
 }
 
 impl Link {
@@ -57,11 +59,18 @@ pub(super) fn joined<'a>(contacts: impl Iterator<Item = &'a Contact>) -> Vec<Con
 pub(crate) fn links(script: &Script, troubles: &Troubles, counts: impl Fn(&Contact) -> bool, trim_s: f64) -> Vec<Link> {
     let mut links = Vec::new();
     for contact in &joined(script.workload.contacts.iter().filter(|contact| counts(contact))) {
-        let ends = [contact.a, contact.b].map(|node| script.index_of(node) as u32);
+        let (ends, is_leaf) = match [contact.a, contact.b].map(|node| script.workload.is_leaf(node)) {
+            [true, true] => continue,
+            [false, true] => ([contact.b, contact.a], true),
+            [is_leaf, false] => ([contact.a, contact.b], is_leaf),
+        };
+        let index_of = |node| script.index_of(node) as u32;
+        let leafs_post = is_leaf.then(|| index_of(script.posts().first().copied().unwrap_or(ends[1])));
+        let ends = ends.map(index_of);
         for span in working_spans(contact, troubles) {
             let end_s = span.end.min(script.workload.duration_s);
             let seconds = (span.start + trim_s).ceil() as i64..(end_s - trim_s).floor() as i64;
-            links.extend((!seconds.is_empty()).then_some(Link { seconds, ends }));
+            links.extend((!seconds.is_empty()).then_some(Link { seconds, ends, leafs_post }));
         }
     }
     links
@@ -86,7 +95,20 @@ pub(crate) fn for_each_era(
         let changes = up.iter().map(|link| link.seconds.end).chain(waiting.peek().map(|link| link.seconds.start));
         let next = changes.fold(seconds.end, i64::min);
 
-        label(nodes, up.iter().map(|link| link.ends), &mut islands);
+        let between_nodes = || up.iter().filter(|link| link.leafs_post.is_none()).map(|link| link.ends);
+        label(nodes, between_nodes(), &mut islands);
+        let strays = |[_, parent]: [u32; 2], post: u32| islands[parent as usize] != islands[post as usize];
+        let mut of_leaves =
+            Vec::from_iter(up.iter().filter_map(|it| Some((it.ends[0], strays(it.ends, it.leafs_post?), it.ends[1]))));
+        if !of_leaves.is_empty() {
+            of_leaves.sort_unstable();
+            of_leaves.dedup_by_key(|(leaf, ..)| *leaf);
+            label(
+                nodes,
+                between_nodes().chain(of_leaves.iter().map(|&(leaf, _, parent)| [leaf, parent])),
+                &mut islands,
+            );
+        }
         visit(now..next, &islands);
         now = next;
     }

@@ -1,5 +1,6 @@
 //! What the workload's faults did to each node, in the terms that excuse a promise.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use embermesh_bundle::NodeId;
@@ -10,6 +11,8 @@ use super::history::Story;
 
 /// For a node to come back, and its application to catch up.
 pub const RESTART_S: f64 = 10.0;
+/// A leaf writes down its running time at intervals of this part of it, and takes what a reset loses for time off.
+const LEAFS_UNSAVED_PART: f64 = 1.0 / 16.0;
 
 pub(super) type Span = Range<f64>;
 
@@ -18,6 +21,7 @@ pub(crate) struct Troubles {
     by_node: FxHashMap<NodeId, Vec<Trouble>>,
     /// In order of time.
     pub disk_losses: Vec<(f64, NodeId)>,
+    leaves: BTreeSet<NodeId>,
 }
 
 #[derive(Clone)]
@@ -42,7 +46,7 @@ impl Troubles {
     pub fn new(faults: &[Fault]) -> Self {
         let mut faults = faults.to_vec();
         faults.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
-        let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new() };
+        let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new(), leaves: BTreeSet::new() };
         for &Fault { at_s, node, kind, for_s, value } in &faults {
             let trouble = Trouble {
                 kind,
@@ -53,6 +57,14 @@ impl Troubles {
             troubles.by_node.entry(node).or_default().push(trouble);
         }
         troubles
+    }
+
+    /// A leaf has no wall clock, so nothing of its own measures its time off.
+    pub fn with_clockless(mut self, leaves: &BTreeSet<NodeId>) -> Self {
+        let no_clock = Trouble { kind: FaultKind::Clock, span: f64::NEG_INFINITY..f64::INFINITY, value: 0.0 };
+        leaves.iter().for_each(|&leaf| self.by_node.entry(leaf).or_default().insert(0, no_clock.clone()));
+        self.leaves.clone_from(leaves);
+        self
     }
 
     /// When the node was not running.
@@ -115,8 +127,11 @@ impl Troubles {
     /// How long nodes were off on wrong clocks, where that can have touched a message which was alive `during` this time.
     /// Nobody can measure it, so the message's age may be short by as much.
     pub fn unmeasured_within(&self, during: Span) -> f64 {
-        let outages = self.by_node.keys().flat_map(|&node| self.unmeasured_outages(node, during.clone()));
-        outages.map(|outage| outage.end - outage.start).sum()
+        let of_node = |&node: &NodeId| {
+            let unsaved_part = if self.leaves.contains(&node) { LEAFS_UNSAVED_PART } else { 0.0 };
+            self.unmeasured_outages(node, during.clone()).map(move |off| off.end - off.start * (1.0 - unsaved_part))
+        };
+        self.by_node.keys().flat_map(of_node).sum()
     }
 
     /// Whether any of that time off was on a clock with a battery. Only such a clock may be believed about it.
@@ -165,8 +180,19 @@ impl Troubles {
                 || self.outages(source).any(|off| off != loss.span && since_copy.contains(&off.end))
         };
         let mut losses = self.of(source).filter(|one| one.loses_disk() && tries.contains(&one.span.start));
-        let first_loss = self.of(story.sent.to).find(|one| one.loses_disk()).filter(|_| losses.any(takes_the_start));
+        let is_ageless = self.leaf_cannot_date(source, story.sent.to, tries.start, story.life.overdue_s.is_finite());
+        let first_loss =
+            self.of(story.sent.to).find(|one| one.loses_disk()).filter(|_| is_ageless || losses.any(takes_the_start));
         first_loss.map_or_else(|| self.destination_lost_s(story), |loss| loss.span.start)
+    }
+
+    /// Whether a leaf may be unable to show that a message is newer than its destination's loss of a disk.
+    ///
+    /// It cannot prove how long it was off. And it keeps one age for all the messages of a flow that have lapsed.
+    pub fn leaf_cannot_date(&self, from: NodeId, to: NodeId, sent_s: f64, has_lapsed: bool) -> bool {
+        let Some(loss) = self.of(to).find(|one| one.loses_disk()) else { return false };
+        self.leaves.contains(&from) && (has_lapsed || self.restarts(from).any(|at_s| at_s >= sent_s))
+            || self.leaves.contains(&to) && self.restarts(to).any(|at_s| at_s > loss.span.start)
     }
 
     /// Whether every loss of the node's disk is surely over by `at_s`.

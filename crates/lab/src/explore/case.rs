@@ -77,6 +77,11 @@ pub(super) enum Twist {
     Meddle(NodeId, Manners),
     FailWrite(NodeId),
     FailSync(NodeId),
+    /// It loses its power in the middle of a write or an erase, after so many more.
+    CutPower {
+        leaf: NodeId,
+        writes: u64,
+    },
     Keys(KeyChange),
     /// From its next start, its modems have the other engine.
     ChangeEngine(NodeId),
@@ -298,6 +303,7 @@ impl Case {
                 Twist::Keys(change) => locksmith.change(change, &self.workload, mesh, operator)?,
                 Twist::ChangeEngine(node) => mesh.change_engine(node)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
+                Twist::CutPower { leaf, writes } => mesh.cut_power(leaf, writes)?,
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
                 Twist::SpoilPages { .. } | Twist::RetryAll => {
@@ -373,13 +379,15 @@ impl Case {
         operator.run_until(mesh, self.settled_s)?;
         operator.check_release(mesh, findings);
         let script = self.with_crashes(mesh);
-        let troubles = Troubles::new(&script.workload.faults);
+        let troubles = Troubles::new(&script.workload.faults).with_clockless(&script.workload.leaves);
         // What is from before a lost disk may stay for good: in doubt, with nobody to take it, or as a part whose rest is gone.
         let may_stay = |holder: NodeId, Holding { flow, held, .. }: &Holding| {
             let is_newer = |(_, msg)| {
                 let at_s = script.message(msg).at_s;
                 let destinations = if flow.is_for_any_post() { script.posts() } else { &[flow.destination][..] };
-                troubles.has_recovered(flow.source, at_s) && troubles.have_recovered(destinations, at_s)
+                troubles.has_recovered(flow.source, at_s)
+                    && troubles.have_recovered(destinations, at_s)
+                    && !troubles.leaf_cannot_date(flow.source, flow.destination, at_s, false)
             };
             let has_pieces =
                 |row: &Traffic| (row.from, row.kind) == (flow.source, flow.class) && row.bytes > PIECE_BYTES as u64;
@@ -398,7 +406,14 @@ impl Case {
             }
         }
         for node in self.workload.nodes.iter().map(|node| node.id) {
-            for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
+            let in_flash = mesh.leaf(node).into_iter().flat_map(|leaf| leaf.holdings());
+            let in_flash = in_flash.map(|(flow, held)| Holding {
+                flow,
+                held: held.clone(),
+                owed: held.clone(),
+                copies: Default::default(),
+            });
+            for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default().into_iter().chain(in_flash) {
                 if !holding.held.is_empty() && !may_stay(node, &holding) {
                     let what =
                         if holding.owed.is_empty() { "a spare is never dropped" } else { "still owed at the end" };
@@ -423,7 +438,8 @@ impl Case {
     }
 
     fn check_outcomes(&self, script: &Script, record: &Record, inside: &Inside, findings: &mut Findings) {
-        let (mut first_s, troubles) = (HashMap::new(), Troubles::new(&script.workload.faults));
+        let (mut first_s, troubles) =
+            (HashMap::new(), Troubles::new(&script.workload.faults).with_clockless(&script.workload.leaves));
         for event in record.events.iter().filter(|event| event.t_s <= self.settled_s) {
             first_s.entry((event.msg, event.kind as usize)).or_insert(event.t_s);
         }
@@ -456,7 +472,10 @@ impl Case {
             let was_served = inside.served.as_ref().is_some_and(|served| served[msg as usize]);
             let lost_its_page =
                 was_served && happened(msg, EventKind::Skipped) && happened(msg, EventKind::ReportInDoubt);
-            if lost_its_page && !happened(msg, EventKind::Delivered) {
+            let has_lapsed = happened(msg, EventKind::ReportOverdue);
+            let is_undated = (sent.kind == Class::Task || happened(msg, EventKind::ReportInDoubt))
+                && destinations.iter().any(|&to| troubles.leaf_cannot_date(sent.from, to, sent.at_s, has_lapsed));
+            if (lost_its_page || is_undated) && !happened(msg, EventKind::Delivered) {
                 continue;
             }
             if !happened(msg, EventKind::Delivered) && !happened(msg, EventKind::ReportExpired) {
@@ -500,7 +519,14 @@ impl fmt::Display for Case {
             writeln!(f, "radio {index}: {radio:?}")?;
         }
         for node in &workload.nodes {
-            writeln!(f, "node {}: {}, radios {:?}, {} bytes", node.id, node.role, node.radios, node.storage_bytes)?;
+            writeln!(
+                f,
+                "node {}: {}, radios {:?}, {} bytes",
+                node.id,
+                workload.kind_of(node),
+                node.radios,
+                node.storage_bytes
+            )?;
         }
 
         let contact = |how: &str, Contact { start_s, end_s, a, b, radio, loss }: &Contact| {

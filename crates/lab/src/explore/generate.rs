@@ -40,6 +40,7 @@ const AFTER_ANY_POST: u64 = FIRST_ANY_POST + 1_000_000_000;
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
         match seed {
+            super::FIRST_LEAF.. => super::leaves::draw(seed, tuning),
             super::FIRST_VALLEY.. => super::valleys::draw(seed, tuning),
             super::FIRST_SECOND_DISK.. => super::second_disks::draw(seed, tuning),
             super::FIRST_KEYS.. => super::keys::draw(seed, tuning),

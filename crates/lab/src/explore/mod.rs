@@ -8,6 +8,7 @@ mod generate;
 mod groups;
 mod jitter;
 mod keys;
+mod leaves;
 mod lone_source;
 mod objects;
 mod operator;
@@ -75,6 +76,8 @@ pub const FIRST_FOREIGN: u64 = 10_950_000_000;
 pub const FIRST_SECOND_DISK: u64 = 12_000_000_000;
 /// The seeds from here on give valleys on modems, with steady readings and one kind of upset in each 100,000,000.
 pub const FIRST_VALLEY: u64 = 13_000_000_000;
+/// The seeds from here on give small meshes with leaves.
+pub const FIRST_LEAF: u64 = 20_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

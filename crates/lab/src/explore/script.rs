@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use embermesh_bundle::{Bar, NodeId};
-use embermesh_node::{Tariff, Tuning};
+use embermesh_node::{Engine, Tariff, Tuning};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, Node, Radio, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ enum Line {
     Tariff { node: NodeId, bar: u8, bytes_a_day: Option<u64> },
     Radio(Radio),
     Node(Node),
+    Leaf(NodeId),
     WithoutBattery(NodeId),
     Contact(Contact),
     OneWay(Contact),
@@ -65,6 +66,10 @@ impl Case {
                 Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
+                Line::Leaf(node) => {
+                    case.workload.leaves.insert(node);
+                    case.options.tuning.engine = Engine::Rounds;
+                }
                 Line::WithoutBattery(node) => case.workload.without_battery.push(node),
                 Line::Contact(contact) => case.workload.contacts.push(contact),
                 Line::OneWay(contact) => case.one_way.push(contact),
@@ -100,6 +105,7 @@ impl Case {
         }));
         lines.extend(radios.into_iter().map(Line::Radio));
         lines.extend(nodes.into_iter().map(Line::Node));
+        lines.extend(workload.leaves.into_iter().map(Line::Leaf));
         lines.extend(without_battery.into_iter().map(Line::WithoutBattery));
         lines.extend(contacts.into_iter().map(Line::Contact));
         lines.extend(one_way.into_iter().map(Line::OneWay));

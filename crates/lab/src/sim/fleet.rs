@@ -2,6 +2,7 @@
 
 use embermesh_bundle::NodeId;
 use embermesh_trust::{Authority, Certificate, Credentials, Decree, Roster, Ruling};
+use embermesh_workload::Node;
 
 use super::Options;
 use crate::Script;
@@ -20,8 +21,11 @@ impl Fleet {
         let authority = Authority::from_seed(seed);
         let authority = if options.admits_old_releases { authority.admitting_old_releases() } else { authority };
         let nodes = script.workload.nodes.iter();
-        let all: Roster =
-            nodes.map(|node| authority.certify(node.id, node.role, script.is_issuer(node.id), 0)).collect();
+        let certify = |node: &Node| match script.workload.is_leaf(node.id) {
+            true => authority.certify_leaf(node.id, 0),
+            false => authority.certify(node.id, node.role, script.is_issuer(node.id), 0),
+        };
+        let all: Roster = nodes.map(certify).collect();
         let founders = all.iter().filter(|one| Some(one.node) != options.newcomer).cloned().collect();
         Self { authority, founders, all, newcomer: options.newcomer }
     }
@@ -41,8 +45,7 @@ impl Fleet {
     }
 
     pub(super) fn rotate(&mut self, node: NodeId) {
-        let Certificate { role, issuer, generation, .. } = self.certificate(node);
-        self.all.insert(self.authority.certify(node, role, issuer, generation + 1));
+        self.all.insert(self.authority.certify_successor(&self.certificate(node)));
     }
 
     pub(super) fn credentials(&self, node: NodeId) -> Credentials {

@@ -2,6 +2,7 @@
 //!
 //! [`Mesh`] plays a workload. [`Harness`] scripts a few nodes directly, for tests.
 
+mod board;
 mod crew;
 mod datagrams;
 mod digest;

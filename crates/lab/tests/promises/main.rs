@@ -24,6 +24,7 @@ mod groups;
 mod held_tasks;
 mod holdups;
 mod keys;
+mod leaves;
 mod live_paths;
 mod logs;
 mod lora;

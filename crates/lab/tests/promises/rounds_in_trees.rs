@@ -137,7 +137,7 @@ fn sensors_that_first_hear_each_other_late_do_not_take_that_for_movement() {
 #[test]
 fn a_post_finds_devices_that_send_nothing_without_asking_each_sensor() {
     let mut workload = mesh(&road(4), 1.0, 300.0);
-    let task = |to| Traffic { at_s: 300.0, from: POST, to, kind: Class::Task, count: 1, ..workload.traffic[0].clone() };
+    let task = |to| Traffic { at_s: 300.0, from: POST, to, kind: Class::Task, count: 1, ..workload.traffic[0] };
     workload.traffic = [3, 5].map(|to| task(NodeId(to))).into();
     assert_eq!(play(workload, 0.0).1.get("Gossip Lookup"), None);
 }

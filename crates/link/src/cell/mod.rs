@@ -31,7 +31,7 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::Child;
 use embermesh_hop::floor::Ticket;
 use embermesh_hop::station::Station;
-use embermesh_hop::timing::{LAG, Timing};
+use embermesh_hop::timing::Timing;
 use embermesh_hop::wire::{CUT_OFF, Depth, Handle};
 use embermesh_trust::Certificate;
 use rand::SeedableRng;
@@ -110,9 +110,7 @@ impl Cell {
     ) -> Self {
         let mut dice = ChaCha20Rng::from_seed(blake3::derive_key("embermesh rounds seed", &(seed, radio).to_bytes()));
         let (channel, identity) = (Channel::new(spec), identity.twin(ChaCha20Rng::from_rng(&mut dice)));
-        let empty = Duration::from_nanos(channel.airtime(0));
-        let byte = (Duration::from_nanos(channel.airtime(1000)) - empty) / 1000;
-        let timing = Timing { empty, byte, frame_bytes: channel.frame_bytes, jitter, lag: LAG };
+        let timing = Timing::of_modem(spec.rate_bps, spec.mtu, Duration::from_nanos(channel.price), jitter);
         let role = identity.credentials.certificate().role;
         let mut station = Station::new(identity.own(dice), role, timing, now);
         let mut cell = Self {

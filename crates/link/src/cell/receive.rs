@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::{self, Child};
-use embermesh_hop::wire::{CUT_OFF, Call, FrameHead, Handle, Hold, JOIN, Join};
+use embermesh_hop::wire::{ANSWERS_SPREAD, CUT_OFF, Call, FrameHead, Handle, Hold, JOIN, Join};
 use embermesh_trust::Certificate;
 
 use super::Cell;
@@ -110,7 +110,12 @@ impl Cell {
     fn hear_join(&mut self, from: SocketAddr, join: &Join) -> Option<()> {
         let (now, me, node) = (self.station.now, self.station.own.party, join.from.node);
         self.speaker = Some(node);
-        if join.to != me.node {
+        if join.is_search() {
+            // Four slots are drawn among for each of the crowd, and for this node.
+            let crowd = if self.station.role == Role::Sensor { self.crowd().min(ANSWERS_SPREAD / 4 - 2) } else { 0 };
+            self.beacons.answer(crowd, &mut self.station);
+            return None;
+        } else if join.to != me.node {
             let to = self.station.handle_of(join.to);
             if self.identity.credentials.known(join.to).is_some_and(|it| matches!(it.role, Role::Post | Role::Truck)) {
                 self.neighbours.sought = Some((to, now));

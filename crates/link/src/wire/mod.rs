@@ -13,7 +13,7 @@ pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, T
 pub use number::Truncated;
 
 /// The oldest version that this build speaks, in which it calls and shakes hands. The handshake may agree on a later one.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = embermesh_hop::handshake::DIALECT;
 /// What a modem's calls bear in its place. Their layout is another, so the two kinds of radio cannot meet.
 pub const MODEM_VERSION: u8 = 8;
 

@@ -193,6 +193,7 @@ impl Core {
     pub fn shorten(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>, start: usize) {
         if let Some(neighbour) = self.common.neighbours.get_mut(&peer)
             && neighbour.last_hello.as_ref().is_some()
+            && (lane == Lane::Normal || !neighbour.is_leaf())
         {
             neighbour.shorthand_sent[lane as usize].shorten(neighbour.role, out, start);
         }

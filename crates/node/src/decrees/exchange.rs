@@ -36,6 +36,9 @@ fn parts_of(prefix: u64) -> Range<u64> {
 impl Registrar<'_> {
     /// The first hello of a meeting has given the digest of the neighbour's decrees.
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
+        if self.common.meets_as_leaf(peer) {
+            return self.update_leaf(peer, digest);
+        }
         self.offer_list(peer);
         let is_in_step = digest == self.decrees.digest;
         if is_in_step {
@@ -114,7 +117,11 @@ impl Registrar<'_> {
 
     pub(super) fn queue_decree(&mut self, key: u64, except: NodeId) {
         for peer in self.common.neighbours.keys().copied().filter(|&peer| peer != except).collect::<Vec<_>>() {
-            self.queue_keys(peer, key..key + 1);
+            if self.common.meets_as_leaf(peer) {
+                self.tell_leaf(peer, key)
+            } else {
+                self.queue_keys(peer, key..key + 1)
+            }
         }
     }
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use embermesh_api::{
     Accepted, Address, Booking, Envelope, Fingerprint, MAX_LIFETIME, Refusal, Reply, RequestId, Submission, Warning,
 };
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges, Seq, pieces_in};
+use embermesh_bundle::{Class, FlowId, LEAFS_BODY_BYTES, MessageId, NodeId, PIECE_BYTES, Ranges, Role, Seq, pieces_in};
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Extension, Head};
-use embermesh_wire::prior_age_extensions;
+use embermesh_wire::{LEAFS_SPANS, prior_age_extensions};
 
 use super::Source;
 use super::identity::refill::Repeat;
@@ -215,6 +215,10 @@ impl Source<'_> {
         let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.io.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
+            _ if self.io.keyring.is_leaf(to) && to != self.io.me => {
+                let is_taken = class == Class::Task && self.io.role == Role::Post;
+                is_taken.then_some(LEAFS_BODY_BYTES as u64).ok_or(Refusal::NotForALeaf)?
+            }
             class => largest_of(class).min(self.room().largest_message()),
         };
         match class {
@@ -284,6 +288,9 @@ impl Source<'_> {
         };
         let order =
             (class == Class::Task).then(|| self.outbox.order_for(id, booking, &mut self.io)).transpose()?.map(Box::new);
+        if order.as_ref().is_some_and(|order| order.after.len() > LEAFS_SPANS) && self.io.keyring.is_leaf(to) {
+            return Err(Refusal::TooManyUnsettled);
+        }
         let extra =
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;

@@ -306,7 +306,7 @@ fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {
 /// The neighbours that could be the flow's second disk, for all that this node knows.
 fn takers<'a>(id: FlowId, io: &'a Io) -> impl Iterator<Item = &'a Neighbour> {
     let flow = io.flows.get(&id);
-    io.mesh.neighbours().filter(move |one| one.bar().admits(id.class)).filter(move |one| {
+    io.mesh.neighbours().filter(move |one| one.bar().admits(id.class) && !one.is_leaf()).filter(move |one| {
         flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())
     })
 }

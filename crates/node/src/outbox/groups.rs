@@ -259,10 +259,13 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<
 
 /// Fails with the first refusal. If that does not concern the whole group, it names every member that has met it.
 fn blame<'a>(verdicts: impl Iterator<Item = (&'a NodeId, Option<Refusal>)>) -> Result<(), Refusal> {
-    use Refusal::{AwaitingKey, BookingLapsed, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
+    use Refusal::{AwaitingKey, BookingLapsed, NotForALeaf, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
     let mut refused = verdicts.filter_map(|(&node, refusal)| Some((node, refusal?))).peekable();
     match refused.peek().map(|(_, refusal)| refusal.clone()) {
-        Some(first @ (AwaitingKey | BookingLapsed | RevokedNode | TooManyUnsettled | TooManyUnused | UnknownNode)) => {
+        Some(
+            first @ (AwaitingKey | BookingLapsed | NotForALeaf | RevokedNode | TooManyUnsettled | TooManyUnused
+            | UnknownNode),
+        ) => {
             let nodes = refused.filter(|(_, refusal)| *refusal == first).map(|(node, _)| node).collect();
             Err(Refusal::MembersRefused { nodes, refusal: Box::new(first) })
         }

@@ -52,6 +52,7 @@ impl Packers {
         io.keyring.name_later_keys(&flow, &mut head);
         let packed = match flow.class {
             _ if is_private || !(io.tuning.packing && io.keyring.may_code(&flow)) => None,
+            Class::Task if io.keyring.is_leaf(flow.destination) => None,
             Class::Bulk => self.pack_part(flow, plain, head.message(seq).start == seq),
             // A pattern of one flow would give each member other bytes.
             _ if head.group_tag().is_some() => pack_alone(plain),

@@ -174,7 +174,7 @@ impl Source<'_> {
         self.io
             .mesh
             .neighbours()
-            .find(|one| one.stays_put() && one.met_at > self.outbox.reports.safekeeping.lodged_at)
+            .find(|one| one.stays_put() && !one.is_leaf() && one.met_at > self.outbox.reports.safekeeping.lodged_at)
             .map(|one| one.node)
     }
 
@@ -195,6 +195,7 @@ impl Source<'_> {
             .io
             .mesh
             .neighbours()
+            .filter(|one| !one.is_leaf())
             .map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node))
             .collect();
         neighbours.sort_unstable();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_routing::{Demand, LATE};
-use embermesh_wire::{Purpose, Queue};
+use embermesh_wire::{Purpose, Queue, leaf_takes};
 use smallvec::SmallVec;
 
 use super::any_post;
@@ -133,7 +133,11 @@ impl<'a> Outlook<'a> {
 
     /// Whether the link takes this flow, and the neighbour has not lately refused it for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
-        self.view.neighbours.get(&peer).is_none_or(|neighbour| neighbour.bar().admits(self.id.class))
+        let suits = |one: &Neighbour| !one.is_leaf() || purpose == Purpose::Forward && leaf_takes(peer, self.id);
+        self.view
+            .neighbours
+            .get(&peer)
+            .is_none_or(|neighbour| neighbour.bar().admits(self.id.class) && suits(neighbour))
             && self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.refusals.retry_at(purpose)))
     }
 

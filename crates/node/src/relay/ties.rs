@@ -146,7 +146,7 @@ fn own_rank(common: &Common) -> Rank {
 
 fn candidate(link: &Link, common: &Common, heard: Heard) -> Option<Candidate> {
     let is_met = common.neighbours.contains_key(&heard.peer);
-    (is_met || heard.is_fresh).then(|| Candidate {
+    ((is_met || heard.is_fresh) && !common.meets_as_leaf(heard.peer)).then(|| Candidate {
         node: heard.peer,
         role: heard.role,
         // A later version may append fields.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, NodeId, Role};
+use embermesh_link::Engine;
 use embermesh_link::Lane;
 use embermesh_routing::{Pace, Router};
 
@@ -59,7 +60,8 @@ impl Ways {
     pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
         let (now, uptime) = (common.now(), common.clock.uptime());
         let mut pace = common.talk.pace(peer, now);
-        pace.is_in_rounds = common.is_in_rounds(peer);
+        // The neighbour's own mark comes only with the first sample of its link, and a quiet meeting is not paced again.
+        pace.is_in_rounds = common.tuning.engine == Engine::Rounds && common.talk.is_on_a_modem(peer);
         let has_had_a_post = !(self.lost_at.is_empty() && self.reachable_since.is_empty());
         let is_joined_from_the_start =
             self.lost_at.is_empty() && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);
@@ -111,6 +113,9 @@ impl Ways {
                 .extend(posts.iter().filter(|_| common.role.is_carrier()).filter(is_quick).map(|&post| (post, now)));
             self.lost_at
                 .extend(self.reachable_since.keys().filter(|post| !posts.contains(post)).map(|&post| (post, now)));
+            if !self.reachable_since.keys().eq(BTreeSet::from_iter(&posts)) {
+                super::leaves::greet_leaves(common);
+            }
             let since = |post| self.reachable_since.get(&post).copied().unwrap_or(now);
             self.reachable_since = posts.into_iter().map(|post| (post, since(post))).collect();
             self.extend_tracks(common);

@@ -32,7 +32,8 @@ fn samples(prefix: &[u8], decode: impl Fn(&[u8]) -> Option<(Vec<u8>, String)>) -
         let noise = noise.map(|byte| if byte < 224 { byte % (2 + seed as u8 % 4) } else { byte % 32 * 4 + 1 });
         decode(&[prefix, &noise].concat())
     });
-    let mut found: Vec<_> = found.take(40).collect();
+    // Only a fleet that enrols a leaf has such a certificate, and all of its nodes must be able to read that.
+    let mut found: Vec<_> = found.filter(|(_, shown)| !shown.contains("is_leaf: true")).take(40).collect();
     found.sort_by(|one, other| (one.0.len(), &one.0).cmp(&(other.0.len(), &other.0)));
     found.dedup();
     let line = |(bytes, shown): &(Vec<u8>, String)| {

@@ -231,7 +231,9 @@ impl Router {
     }
 
     fn is_sure_of(&self, destination: NodeId) -> bool {
-        destination == self.me || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+        destination == self.me
+            || self.leaves.contains(&destination)
+            || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod advertising;
 mod flooding;
+mod leaves;
 mod narrows;
 mod nearest;
 mod outlets;
@@ -115,6 +116,8 @@ pub struct Router {
     serial: Serial,
     stand_in: Option<NodeId>,
     neighbours: BTreeMap<NodeId, Neighbour>,
+    /// They are not among the neighbours, and their trails last for as long as their meetings.
+    leaves: BTreeSet<NodeId>,
     gradients: Table,
     nearest_carrier: Option<NodeId>,
     /// For each of [`nearest::CLASSES`].
@@ -157,6 +160,7 @@ impl Router {
             serial: Serial::default(),
             stand_in: None,
             neighbours: BTreeMap::new(),
+            leaves: BTreeSet::new(),
             gradients: Table::default(),
             nearest_carrier: None,
             nearest_posts: [None; 3],
@@ -347,6 +351,7 @@ impl Router {
 
     pub fn part(&mut self, peer: NodeId, now: Instant) {
         self.neighbours.remove(&peer);
+        self.leaves.remove(&peer);
         self.told_of_me.remove(&peer);
         self.lookups.part_with(peer);
         self.review_lookups(now);

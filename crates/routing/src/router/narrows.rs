@@ -38,7 +38,7 @@ impl Router {
     /// Each neighbour is spoken to, which shows whether its link has widened too. The last withdraws the stand-in.
     pub(super) fn note_widened_link(&mut self) {
         if let Some(stand_in) = self.stand_in {
-            self.stand_in.take_if(|_| !self.neighbours.values().any(Neighbour::is_narrow));
+            self.stand_in.take_if(|_| self.leaves.is_empty() && !self.neighbours.values().any(Neighbour::is_narrow));
             self.tell_all_of(stand_in);
         }
     }
@@ -56,6 +56,6 @@ impl Router {
     }
 
     pub(super) fn has_narrows_in_reach(&self) -> bool {
-        self.neighbours.values().any(Neighbour::is_narrow) || self.island().any(is_stand_in)
+        !self.leaves.is_empty() || self.neighbours.values().any(Neighbour::is_narrow) || self.island().any(is_stand_in)
     }
 }

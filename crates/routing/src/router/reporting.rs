@@ -29,6 +29,7 @@ impl Router {
                 let behind = if neighbour.is_relay { self.trails.through(peer) } else { Vec::new() };
                 reports.extend(behind.into_iter().chain([peer]).map(|node| (node, selected.via)));
             }
+            reports.extend(self.leaves.iter().map(|&leaf| (leaf, selected.via)));
         }
         for (node, next) in reports {
             if self.trails.get(node).is_none()

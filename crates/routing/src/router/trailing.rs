@@ -92,9 +92,12 @@ impl Router {
     }
 
     pub(super) fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
+        if self.leaves.contains(&destination) {
+            return;
+        }
         if self.trails.is_full()
             && self.trails.get(destination).is_none()
-            && let Some(oldest) = self.trails.oldest()
+            && let Some(oldest) = self.trails.oldest_but(&self.leaves)
         {
             self.drop_trail(oldest);
         }
@@ -121,6 +124,9 @@ impl Router {
     }
 
     pub(super) fn drop_trail(&mut self, destination: NodeId) {
+        if self.leaves.contains(&destination) {
+            return;
+        }
         for peer in self.trails.remove(destination, self.now).into_iter().flat_map(|trail| trail.told) {
             self.tell_of_trail(peer, destination, false);
         }

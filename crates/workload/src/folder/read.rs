@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use embermesh_bundle::{NodeId, Role};
@@ -7,6 +7,7 @@ use toml::Spanned;
 
 use super::{BODIES, CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
 use crate::groups::{Grouping, odd_body};
+use crate::leaves::Kind;
 use crate::model::{radio_index, within};
 use crate::source::Source;
 use crate::unnamed::Unnamed;
@@ -57,7 +58,7 @@ impl Workload {
     pub(crate) fn read_folder(folder: &Path) -> Result<Self, Error> {
         let open = |sheet: Sheet| Table::open(&folder.join(sheet.file), sheet.columns);
         let settings = read_settings(&Source::read(&folder.join(SETTINGS))?)?;
-        let nodes = read_nodes(&open(NODES)?, &settings.radios)?;
+        let (nodes, leaves) = read_nodes(&open(NODES)?, &settings.radios)?;
         if nodes.is_empty() {
             return Err(Error::in_file(&folder.join(NODES.file), "lists no nodes"));
         }
@@ -78,7 +79,20 @@ impl Workload {
         let targets = if has_targets { open(TARGETS)?.rows(|row| roster.target(row, &traffic))? } else { Vec::new() };
         let scene = read_scene(&folder.join(SCENE))?;
         let is_for_any_post = unnamed.is_for_any_post();
-        Ok(Self { nodes, contacts, traffic, is_for_any_post, bodies, faults, plans, targets, scene, ..settings })
+        let workload = Self {
+            nodes,
+            leaves,
+            contacts,
+            traffic,
+            is_for_any_post,
+            bodies,
+            faults,
+            plans,
+            targets,
+            scene,
+            ..settings
+        };
+        workload.with_leaves_checked(folder)
     }
 }
 
@@ -133,9 +147,10 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
     })
 }
 
-fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error> {
-    let mut seen = HashSet::new();
-    table.rows(|row| {
+/// All the nodes, and which of them are leaves.
+fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<(Vec<Node>, BTreeSet<NodeId>), Error> {
+    let (mut seen, mut leaves) = (HashSet::new(), BTreeSet::new());
+    let nodes = table.rows(|row| {
         let id = row.node("node")?;
         if !seen.insert(id) {
             return Err(row.error(format!("node {id} is listed twice")));
@@ -148,8 +163,11 @@ fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error>
                 radios.push(radio);
             }
         }
-        Ok(Node { id, role: row.parse("role")?, radios, storage_bytes: row.whole("storage_bytes")? })
-    })
+        let Kind { role, is_leaf } = row.parse("role")?;
+        leaves.extend(is_leaf.then_some(id));
+        Ok(Node { id, role, radios, storage_bytes: row.whole("storage_bytes")? })
+    })?;
+    Ok((nodes, leaves))
 }
 
 fn read_bodies(path: &Path, traffic: &[Traffic]) -> Result<Bodies, Error> {

@@ -14,7 +14,8 @@ impl Workload {
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
         fs::create_dir_all(folder).map_err(|cause| Error::in_file(folder, format!("cannot be created: {cause}")))?;
         write_file(&folder.join(SETTINGS), |out| self.write_settings(out))?;
-        write_sheet(folder, NODES, &self.nodes, |out, Node { id, role, radios, storage_bytes }| {
+        write_sheet(folder, NODES, &self.nodes, |out, node @ Node { id, radios, storage_bytes, .. }| {
+            let role = self.kind_of(node);
             let names: Vec<&str> = radios.iter().map(|&radio| self.radios[radio].name.as_str()).collect();
             writeln!(out, "{id},{role},{},{storage_bytes}", names.join(" "))
         })?;

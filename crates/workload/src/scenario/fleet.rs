@@ -13,10 +13,12 @@ use super::spec::{Group, Pairing};
 use super::values::Selector;
 use super::{Scenario, Stream};
 use crate::geometry::distance;
+use crate::leaves::Kind;
 use crate::{Area, Error, Fix, Node, Point, Track, limits};
 
 pub struct Member {
     pub node: Node,
+    pub is_leaf: bool,
     /// Empty if the node has no place, and so has only scheduled contacts.
     pub fixes: Vec<Fix>,
     /// For each radio of the scenario, how far this node reaches on it, if it has it and it has a range.
@@ -58,7 +60,7 @@ impl<'a> Fleet<'a> {
         let (scenario, group) = (self.scenario, entry.get_ref());
         if let Some(name) = &group.name
             && (name.get_ref() == "all"
-                || name.get_ref().parse::<Role>().is_ok()
+                || name.get_ref().parse::<Kind>().is_ok()
                 || scenario.spec.areas.contains_key(name.get_ref()))
         {
             return Err(scenario.error(name, format!("{:?} already names a role, an area or everyone", name.get_ref())));
@@ -75,8 +77,8 @@ impl<'a> Fleet<'a> {
             *range_m[scenario.radio(name)?].as_mut().ok_or_else(lacking)? = range.0;
         }
 
-        let role = group.role.0;
-        let storage_bytes = group.storage_bytes.unwrap_or(Node::usual_storage_bytes(role));
+        let Kind { role, is_leaf } = group.role.0;
+        let storage_bytes = group.storage_bytes.unwrap_or(group.role.0.usual_storage_bytes());
         let after_last = self.members.last().map_or(1, |last| u64::from(last.node.id.0) + 1);
         let first = group.number.map_or(after_last, u64::from);
         self.groups.push(self.members.len()..self.members.len() + count);
@@ -89,7 +91,7 @@ impl<'a> Fleet<'a> {
             }
             let node = Node { id: NodeId(number), role, radios: radios.clone(), storage_bytes };
             let fixes = places.get(index).map(|&place| Fix { at_s: 0.0, place }).into_iter().collect();
-            self.members.push(Member { node, fixes, range_m: range_m.clone() });
+            self.members.push(Member { node, is_leaf, fixes, range_m: range_m.clone() });
         }
         Ok(())
     }
@@ -125,8 +127,8 @@ impl<'a> Fleet<'a> {
         if name == "all" {
             return those(&|_| true);
         }
-        if let Ok(role) = name.parse::<Role>() {
-            return those(&|member| member.node.role == role);
+        if let Ok(Kind { role, is_leaf }) = name.parse() {
+            return those(&|member| (member.node.role, member.is_leaf) == (role, is_leaf));
         }
         if let Some(area) = spec.areas.get(name) {
             return those(&|member| member.start().is_some_and(|place| area.contains(place)));

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use embermesh_bundle::{Class, Role};
+use embermesh_bundle::Class;
 use serde::Deserialize;
 use toml::Spanned;
 
 use super::radio::RadioSpec;
 use super::values::{Area, Coordinates, Length, Line, Loss, Named, Place, Positive, Selector, Spread, Time};
+use crate::leaves::Kind;
 use crate::{FaultKind, Power};
 
 #[derive(Deserialize)]
@@ -54,7 +55,7 @@ pub struct Ridge {
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: Option<Spanned<String>>,
-    pub role: Named<Role>,
+    pub role: Named<Kind>,
     pub count: Option<usize>,
     pub number: Option<u32>,
     pub radios: Option<Vec<Spanned<String>>>,

@@ -87,7 +87,12 @@ impl Cell {
             true => Instant::ZERO,
             false => vigil.give_up_at(self.patience(node)),
         };
-        self.failing().map(|(node, vigil)| (lost_at(node, vigil), node)).min().filter(|(at, _)| *at < NEVER)
+        let leaves = self.parent.leaves_lost_at(|node| self.patience(node).silence);
+        self.failing()
+            .map(|(node, vigil)| (lost_at(node, vigil), node))
+            .chain(leaves)
+            .min()
+            .filter(|(at, _)| *at < NEVER)
     }
 
     /// The peers whose last try has failed.

@@ -204,6 +204,7 @@ impl Member {
                 let former = self.met.filter(|(at, _)| now < *at + SHORT_LIVED);
                 self.met = Some((now, former.map_or(0, |(_, repeats)| repeats.saturating_add(1))));
                 (self.meeting, self.owed, self.taken_over_at) = (Some(Box::new(agreement.meeting)), None, None);
+                self.leaf = agreement.leaf;
                 begins = Some((certificate, agreement.dialect, made_at));
                 opened
             }
@@ -269,7 +270,9 @@ impl Member {
             self.asked = if missing > 0 { Some(Asked { bytes: asked.bytes + missing, ..asked }) } else { self.asked };
             given.is_heard = true;
         }
-        if note.rides || is_in_turn && !opened.has_data && !note.goes_on && note.need.is_none() {
+        let is_bare_reply = is_in_turn && !opened.has_data && !note.goes_on && note.need.is_none();
+        // A leaf awaits an answer to every frame.
+        if (note.rides || is_bare_reply) && self.leaf.is_none() {
             // Whatever it had asked before, it now awaits nothing, and would not notice the loss of an answer with data.
             self.owed = None;
             return;
@@ -278,6 +281,7 @@ impl Member {
             // A turn that it has been given, and that this frame has crossed, may bring more.
             _ if opened.has_data && !note.goes_on && is_in_turn == self.given.is_some() => Reply::Short,
             _ if opened.has_data || note.goes_on => Reply::Long,
+            None if is_in_turn && self.leaf.is_some() => Reply::Long,
             None if is_in_turn => return,
             None | Some(Reply::Heard) if note.need.is_some() => Reply::Heard,
             _ => Reply::Long,

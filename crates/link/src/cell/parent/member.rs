@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
-use embermesh_hop::handshake::Agreement;
+use embermesh_hop::handshake::{Agreement, Leaf};
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
@@ -62,6 +62,7 @@ pub struct Member {
     pub is_held: bool,
     pub last_name: ShortTag,
     pub vigil: Vigil,
+    pub leaf: Option<Leaf>,
     /// When its last meeting began, and how many came just before that.
     pub met: Option<(Instant, u8)>,
     /// The number of the last parcel that this node sent as the child, if their meeting began the other way round.
@@ -154,6 +155,7 @@ impl Member {
             is_held: false,
             last_name: ShortTag::default(),
             vigil: Vigil::new(station.now),
+            leaf: None,
             met: None,
             taken_over_at: None,
         }
@@ -165,7 +167,7 @@ impl Member {
 
     /// Puts it on a roll call, unless it has an urgent turn coming or is unlikely to answer.
     pub fn call_on(&mut self, now: Instant) {
-        let is_awake = self.vigil.failures == 0 && self.vigil.listens_at[Lane::Urgent as usize] <= now;
+        let is_awake = self.vigil.failures == 0 && self.listens_at()[Lane::Urgent as usize] <= now;
         let has_turn = self.asked.is_some_and(|asked| asked.rank == Rank::Urgent || asked.is_lent);
         self.called_at = if self.sound_meeting().is_some() && is_awake && !has_turn { now } else { NEVER };
     }
@@ -177,7 +179,7 @@ impl Member {
 
     /// By lane, from when it has had a claim.
     pub fn due(&self) -> [Instant; 2] {
-        let (own, listens_at) = (self.own_due(), self.vigil.listens_at);
+        let (own, listens_at) = (self.own_due(), self.listens_at());
         let mut due: [Instant; 2] = std::array::from_fn(|lane| own[lane].max(listens_at[lane]));
         due[Lane::Urgent as usize] = self.called_at.min(due[Lane::Urgent as usize]);
         let owed = self.owed.map(|owed| (owed.since, owed.rank));

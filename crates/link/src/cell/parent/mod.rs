@@ -3,6 +3,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `member` | one child, and what it has coming |
+//! | `leaf` | a child that listens only after it has spoken |
 //! | `hear` | frames and joins |
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
 //! | `intake` | holding turns back while this node has a backlog |
@@ -21,6 +22,7 @@ mod close;
 mod due;
 mod hear;
 mod intake;
+mod leaf;
 mod member;
 mod pace;
 mod reply;

@@ -25,7 +25,7 @@ const MOST_UNACKNOWLEDGED: u64 = 16;
 
 impl Member {
     fn takes_tail(&self, frame_bytes: usize) -> bool {
-        self.meeting.as_ref().is_some_and(|it| {
+        self.meeting.as_ref().filter(|_| self.leaf.is_none()).is_some_and(|it| {
             it.unacknowledged() < MOST_UNACKNOWLEDGED && it.frame_limit().is_none_or(|limit| limit >= frame_bytes)
         })
     }

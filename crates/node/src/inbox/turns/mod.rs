@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges};
 use embermesh_wire::Errand;
+pub use embermesh_wire::piece::SKIP_MARGIN_MS;
 use embermesh_wire::piece::Span;
 
 use super::clerk::Clerk;
@@ -26,8 +27,6 @@ use errands::Errands;
 use listed::Listings;
 use precedence::{Candidate, Leave};
 
-/// By this long after a deadline, the issuer has raised `overdue`.
-pub const SKIP_MARGIN_MS: u64 = 1500;
 /// The issuer's question says exactly how old a missing task is, which can spare it from doubt. It may never come,
 /// and the tasks behind are due within 30 s.
 const QUESTION_AWAITED_MS: u64 = 20_000;

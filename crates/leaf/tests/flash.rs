@@ -1,0 +1,107 @@
+//! A leaf alone with its flash. `embermesh-lab` tests it among nodes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_bundle::Role;
+use embermesh_leaf::sim::SimFlash;
+use embermesh_leaf::{Config, Image, Instant, Leaf, MessageId, NodeId, OpenError, Radio, Refusal, USUAL_PERIOD};
+use embermesh_trust::Authority;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+const MONTH: Duration = Duration::from_secs(30 * 86_400);
+
+fn config() -> Config {
+    let authority = Authority::generate();
+    let roster = [authority.certify(NodeId(1), Role::Post, true, 0), authority.certify_leaf(NodeId(2), 0)];
+    let credentials = authority.enrol(NodeId(2), Role::Sensor, false, 0, &roster.into_iter().collect());
+    let radio = Radio { rate_bps: 50_000, mtu: 240, overhead: Duration::ZERO, jitter: Duration::ZERO, duty_cycle: 1.0 };
+    Config { image: Image { credentials, location: None }, radio, period: USUAL_PERIOD }
+}
+
+fn open(config: &Config, flash: SimFlash, start: u64) -> Result<Leaf<SimFlash>, OpenError> {
+    Leaf::open(config.clone(), flash, ChaCha20Rng::seed_from_u64(start).random(), Instant::ZERO)
+}
+
+fn held(leaf: &Leaf<SimFlash>) -> BTreeSet<MessageId> {
+    leaf.holdings().flat_map(|(flow, all)| all.iter().flatten().map(move |seq| MessageId { flow, seq })).collect()
+}
+
+/// Sends a mix of which most soon expires, so that pages are compacted and used again. Returns what lasts, and the flash.
+fn live(config: &Config, seed: u64, cut_at: Option<u64>) -> Option<(BTreeSet<MessageId>, SimFlash)> {
+    let mut leaf = open(config, SimFlash { cut_at, ..SimFlash::new(28 << 10) }, seed).ok()?;
+    let (mut dice, mut now, mut lasting) = (ChaCha20Rng::seed_from_u64(seed), Instant::ZERO, BTreeSet::new());
+    for _ in 0..300 {
+        now += Duration::from_secs(dice.random_range(0..4));
+        let lifetime = if dice.random_bool(0.07) { MONTH } else { Duration::from_secs(dice.random_range(1..40)) };
+        let send = if dice.random_bool(0.2) { Leaf::send_alert } else { Leaf::send_reading };
+        let sent = send(&mut leaf, now, None, lifetime, &vec![7; dice.random_range(0..=512)]);
+        lasting.extend(sent.ok().filter(|_| lifetime == MONTH));
+        while leaf.poll_event(now).is_some() {}
+    }
+    Some((lasting, leaf.flash().clone()))
+}
+
+#[test]
+fn what_was_accepted_outlasts_a_cut_in_any_write_or_erase() {
+    let config = config();
+    for seed in 0..2 {
+        let (_, whole) = live(&config, seed, None).unwrap();
+        assert!(whole.erases > 14, "each page should be used again");
+        for cut_at in 0..whole.changes {
+            let Some((lasting, flash)) = live(&config, seed, Some(cut_at)) else { continue };
+            let mut leaf = open(&config, SimFlash { cut_at: None, ..flash }, !seed).unwrap();
+            assert!(lasting.is_subset(&held(&leaf)), "seed {seed}, cut at {cut_at}");
+            let next = leaf.send_alert(Instant::ZERO, None, MONTH, b"fire");
+            assert!(next.is_ok_and(|id| !lasting.contains(&id)) || next == Err(Refusal::Full), "{next:?}");
+            let before = held(&leaf);
+            assert_eq!(held(&open(&config, leaf.flash().clone(), 9).unwrap()), before, "seed {seed}, cut at {cut_at}");
+        }
+    }
+}
+
+#[test]
+fn a_few_lasting_readings_among_many_resets_do_not_fill_the_flash() {
+    let (config, mut flash) = (config(), SimFlash::new(32 << 10));
+    for start in 0..300 {
+        let mut leaf = open(&config, flash, start).unwrap();
+        (start % 10 == 0).then(|| leaf.send_reading(Instant::ZERO, None, MONTH, b"41 C").unwrap());
+        flash = leaf.flash().clone();
+    }
+    assert_eq!(held(&open(&config, flash, 300).unwrap()).len(), 30);
+}
+
+#[test]
+fn any_flash_and_any_datagrams_are_taken_calmly() {
+    let (config, mut dice) = (config(), ChaCha20Rng::seed_from_u64(1));
+    let (_, used) = live(&config, 1, None).unwrap();
+    for damage in [1, 10, 100, 100_000].repeat(10) {
+        let mut flash = used.clone();
+        (0..damage).for_each(|_| flash.bytes[dice.random_range(0..used.bytes.len())] = dice.random());
+        let mut leaf = open(&config, flash, damage).unwrap();
+        for second in 0..100 {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            let mut datagram = Vec::from_iter((0..dice.random_range(0..300)).map(|_| dice.random()));
+            leaf.handle_datagram(now, &mut datagram);
+            while leaf.poll_event(now).is_some() || leaf.poll_transmit(now).is_some() {}
+        }
+        assert!(!leaf.is_broken());
+    }
+}
+
+#[test]
+fn each_refusal_has_its_cause() {
+    let (config, now) = (config(), Instant::ZERO);
+    assert_eq!(open(&config, SimFlash::new(20 << 10), 0).err(), Some(OpenError::FlashTooSmall));
+    let hasty = Config { period: Duration::ZERO, ..config.clone() };
+    assert_eq!(open(&hasty, SimFlash::new(24 << 10), 0).err(), Some(OpenError::BadConfig));
+    let mut leaf = open(&config, SimFlash::new(24 << 10), 0).unwrap();
+    assert_eq!(leaf.send_reading(now, None, MONTH, &[7; 513]), Err(Refusal::TooLarge));
+    assert_eq!(leaf.send_reading(now, None, MONTH * 2, b"41 C"), Err(Refusal::BadLifetime));
+    assert_eq!(leaf.send_reading(now, Some(NodeId(9)), MONTH, b"41 C"), Err(Refusal::NoSuchPost));
+    let mut refusal_of =
+        |send: fn(&mut Leaf<SimFlash>) -> _| std::iter::repeat_with(|| send(&mut leaf)).find_map(Result::err);
+    assert_eq!(refusal_of(|leaf| leaf.send_reading(Instant::ZERO, None, MONTH, b"41 C")), Some(Refusal::Full));
+    assert_eq!(refusal_of(|leaf| leaf.send_alert(Instant::ZERO, None, MONTH, b"fire")), Some(Refusal::RateLimited));
+}
