@@ -20,7 +20,7 @@ const LONGEST_LAG: Duration = Duration::from_secs(2);
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
 /// Among few nodes it grows only to this much for each, since a wider window would leave the channel idle.
-const STRAIN_FOR_EACH: u32 = 16;
+const STRAIN_FOR_EACH: u32 = 8;
 /// A sensor under strain rests for up to so many times as long as it has had the floor. What is urgent may run up this much.
 const MOST_REST: u32 = 24;
 const URGENT_CREDIT: Duration = Duration::from_secs(4);

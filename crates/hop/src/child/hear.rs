@@ -31,7 +31,8 @@ impl Child {
             self.joining.take_if(|_| self.seat.is_some());
         }
         let is_in_tail = call.terms.is_behind && self.terms.tail.get() > call.terms.tail.get();
-        (self.terms, self.parents_role, self.turn) = (call.terms, call.role, None);
+        (self.terms, self.parents_role, self.turn) = (call.terms.after(self.terms), call.role, None);
+        self.called_at = now;
         self.vigil.hear(now);
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));

@@ -49,6 +49,10 @@ pub trait Host {
     fn has_only_copy(&mut self) -> bool;
     /// When the duty cycle lets a lane have so much airtime.
     fn affords_at(&self, lane: Lane, airtime: Duration) -> Instant;
+    /// How long the duty cycle takes to earn so much. With no limit, that is no time.
+    fn time_to_earn(&self, _airtime: Duration) -> Duration {
+        Duration::ZERO
+    }
     /// The parent's certificate, if the node has one that it vouches for.
     fn parent(&self, party: Party) -> Option<Known>;
 }
@@ -85,6 +89,7 @@ pub struct Child {
     parents_handle: Handle,
     /// As of its last call.
     terms: Terms,
+    called_at: Instant,
     seat: Option<Seat>,
     meeting: Option<Box<Meeting>>,
     /// The start of the parent with which that is held, and its seat there.
@@ -157,6 +162,7 @@ impl Child {
             parents_role: role,
             parents_handle: station.handle_of(parent.node),
             terms,
+            called_at: station.now,
             seat: None,
             meeting: None,
             met: None,
@@ -224,6 +230,11 @@ impl Child {
     /// The bytes of the normal lane that wait for a turn.
     pub fn backlog(&self) -> usize {
         self.meeting.as_ref().map_or(0, |meeting| meeting.waiting(Lane::Normal))
+    }
+
+    /// See [`Meeting::is_pressed`].
+    pub fn is_pressed(&self) -> bool {
+        self.meeting.as_ref().is_some_and(|it| it.is_pressed())
     }
 
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.

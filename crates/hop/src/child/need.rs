@@ -54,7 +54,7 @@ impl Child {
 /// The turn for what is `left` in each lane after a frame of so many bytes. It asks only for what it can pay for.
 pub fn need_for(
     left: [usize; 2],
-    (is_urgent, books): (bool, bool),
+    is_urgent: bool,
     extra: usize,
     sent: usize,
     station: &Station,
@@ -66,8 +66,8 @@ pub fn need_for(
         [0, _] if !host.has_only_copy() => Rank::Normal,
         _ => Rank::OnlyCopy,
     };
-    // In a crowd, a backlog gets no more of the urgent rank than fills up its frame.
-    let most = if is_urgent && books { left[0].max(timing.frame_bytes / 2) } else { usize::MAX };
+    // A backlog gets no more of the urgent rank than fills up its frame.
+    let most = if is_urgent { left[0].max(timing.frame_bytes / 2) } else { usize::MAX };
     let data = extra + (left[0] + left[1]).min(most);
     let overhead = FRAME_OVERHEAD + NOTE_BYTES + 2 * usize::from(!left.contains(&0));
     let mut bytes = overhead + data;

@@ -166,7 +166,7 @@ impl Child {
         let need = if left == [0; 2] || booking.is_some() {
             booking
         } else {
-            need_for(left, (is_urgent, self.terms.books), offsets + growth, sent, station, host)
+            need_for(left, is_urgent, offsets + growth, sent, station, host)
         };
         let is_ready = need.is_some_and(|need| need.after.is_zero());
         let need = self.with_wish(need, station);

@@ -87,8 +87,14 @@ impl Child {
         // A hub's gaps are for its children alone, and its calls drain the mesh.
         let is_at_relay = self.parents_role == Role::Sensor;
         let rested_at = |rank: Rank| if is_at_relay { station.rested_at(rank.lane()) } else { Instant::ZERO };
-        let reasons =
-            self.reasons_to_ask(station).map(|(at, rank)| (at.max(affords_at(rank)).max(rested_at(rank)), rank));
+        // Further tries of a silent parent take only half of its earnings, so that it has savings for the next parent.
+        let earned_at = match self.vigil.is_heard() || self.vigil.failures < MOST_REPEATS {
+            true => Instant::ZERO,
+            false => self.sent_at + 2 * host.time_to_earn(self.left_at - self.sent_at),
+        };
+        let reasons = self
+            .reasons_to_ask(station)
+            .map(|(at, rank)| (at.max(affords_at(rank)).max(rested_at(rank)).max(earned_at), rank));
         let heard = reasons.map(|(at, rank)| (at.max(listens_at(rank)), rank));
         let (at, rank) = heard.into_iter().fold((NEVER, Rank::Normal), core::cmp::min);
         if now < at {
@@ -177,13 +183,15 @@ impl Child {
     }
 
     fn answer_overdue_at(&self, left_at: Instant, station: &Station) -> Instant {
-        let call = station.timing.longest_call() + SYNC;
+        // A reply is seldom long, and one that is will still be in time to forestall the next try.
+        let call = station.timing.longest_call() + SYNC - station.timing.frame() * u32::from(!self.terms.books) / 2;
         // The parent may be waiting for a round that this child has heard of, but not for one after another.
         let behind = if self.terms.is_behind { self.terms.wait() + self.terms.pace() } else { Duration::ZERO };
         let is_urgent = self.asking.asked.is_some_and(|(_, turn)| turn.is_some_and(|(_, rank)| rank == Rank::Urgent))
             || self.meeting.as_ref().is_some_and(|it| it.in_flight(Lane::Urgent) > 0);
         let is_prompt = is_urgent && self.parents_role == Role::Sensor;
-        let wait = if is_prompt { self.terms.pace().min(URGENT_ANSWER) } else { self.terms.pace() + behind };
+        let pace = self.pace_at(left_at);
+        let wait = if is_prompt { pace.min(URGENT_ANSWER) } else { pace + behind };
         (left_at + wait).max(station.floor.free_at().min(left_at + 16 * call)) + call
     }
 
@@ -192,8 +200,15 @@ impl Child {
         self.asking.asked.map(|(left_at, _)| self.answer_overdue_at(left_at, station))
     }
 
+    /// How long the parent may hold back the answer to what is sent `at` some time. One that takes no bookings has told only
+    /// of its present round.
+    fn pace_at(&self, at: Instant) -> Duration {
+        let pace = self.terms.pace();
+        if self.terms.books { pace } else { pace.min(self.called_at + pace - at) }
+    }
+
     fn patience(&self, station: &Station) -> Duration {
-        2 * (self.terms.wait() + self.terms.pace() + station.timing.longest_call())
+        2 * (self.terms.wait() + self.pace_at(self.sent_at) + station.timing.longest_call())
     }
 
     /// When a call is overdue that the parent has owed `from` that time.
@@ -214,8 +229,12 @@ impl Child {
                 Rank::Urgent => promised == Rank::Urgent,
                 _ => from <= due.max(self.sent_at) + BOOKED_WITHIN,
             };
-            let most =
-                if rank == Rank::Urgent && self.parents_role == Role::Sensor { URGENT_TURN } else { Duration::MAX };
+            let most = match rank {
+                // A parent that takes no bookings holds back only readings.
+                Rank::Urgent if !self.terms.books => 2 * (self.pace_at(self.sent_at) + station.timing.longest_call()),
+                Rank::Urgent if self.parents_role == Role::Sensor => URGENT_TURN,
+                _ => Duration::MAX,
+            };
             let overdue_at = |from: Instant| overdue_at(from).min(from.max(self.sent_at) + most);
             (self.promised.filter(covers).map_or(due, |(from, _)| overdue_at(from.max(due))), rank)
         });
@@ -224,6 +243,9 @@ impl Child {
         let doubt = match self.asking.failed {
             Some(_) => Instant::ZERO,
             None if self.seat.is_none() => Instant::ZERO,
+            None if meeting.is_pressing_in_flight() && !self.terms.books && !self.has_rider => {
+                self.answer_overdue_at(self.left_at, station) + station.timing.frame()
+            }
             None if meeting.has_flights() && !is_put_off && !self.has_rider => overdue_at(self.sent_at),
             None => {
                 let probe_at = self.vigil.probe_at().max(self.sent_at + patience);

@@ -169,6 +169,11 @@ impl Meeting {
         self.in_flight(Lane::Urgent) > 0 && self.sending[URGENT].base() < self.talk_from
     }
 
+    /// Whether an urgent message has been pulled, and is not yet acknowledged.
+    pub fn is_pressed(&self) -> bool {
+        self.sending[URGENT].base() < self.talk_from
+    }
+
     /// Pulls records until more than `bytes` wait in the lane, or there are no more. `pull` says whether each is talk.
     pub fn fill(&mut self, lane: Lane, bytes: usize, now: Instant, mut pull: impl FnMut(&mut Vec<u8>) -> bool) {
         if !self.is_open(lane) {

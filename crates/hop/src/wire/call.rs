@@ -140,6 +140,11 @@ impl Wire for Brief {
 impl Terms {
     pub const BYTES: usize = 5;
 
+    /// A plain reply leaves out its terms, and the crowd is then as it was.
+    pub fn after(self, former: Self) -> Self {
+        if self == Self::default() { Self { crowd: former.crowd, ..self } } else { self }
+    }
+
     pub fn pace(self) -> Duration {
         Duration::from_millis(100) * self.pace.get()
     }

@@ -49,6 +49,10 @@ impl Host for Around<'_> {
         self.duty.allowed(airtime)[lane as usize]
     }
 
+    fn time_to_earn(&self, airtime: Duration) -> Duration {
+        self.duty.time_to_earn(airtime)
+    }
+
     fn parent(&self, party: Party) -> Option<Known> {
         self.neighbours.certificate(party.node, self.identity).map(|certificate| known(party, certificate))
     }
@@ -73,7 +77,7 @@ impl Cell {
         let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
-        self.parent.follow_backlog(backlog, &self.station.timing);
+        self.parent.follow_backlog(backlog, self.children.values().any(Child::is_pressed), &self.station);
         if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
             return Some(call);
         }

@@ -24,8 +24,9 @@ const CARRIERS_SILENCE: u32 = 72;
 const LEAST_CARRIERS_SILENCE: Duration = Duration::from_secs(3);
 /// A silent peer is given up after so many tries, over so many frames and so long at least.
 const TRIES: u8 = 9;
-/// Fewer will do if one end can move, or if the peer has a crowd, which would have made it call.
+/// Fewer will do if one end can move, if the peer has a crowd, which would have made it call, or if a frame takes this long to earn.
 const FEW_TRIES: u8 = 4;
+const DEAR_FRAME: Duration = Duration::from_secs(15);
 /// A joiner tries another neighbour after so many.
 const IGNORED_KNOCKS: u8 = 5;
 const SILENT_FRAMES: u32 = 30;
@@ -163,6 +164,13 @@ impl Cell {
             // It has let its summonses go unanswered too.
             return Patience { tries: FEW_TRIES, silence: silence.max(excused + LEAST_SILENCE) };
         }
-        Patience { tries: if can_move || terms.books { FEW_TRIES } else { TRIES }, silence }
+        Patience {
+            tries: if can_move || terms.books || self.channel.time_to_earn(frame) > DEAR_FRAME {
+                FEW_TRIES
+            } else {
+                TRIES
+            },
+            silence,
+        }
     }
 }

@@ -16,6 +16,12 @@ const MOST_HOPS: u8 = 3;
 const CROWD: u32 = 6;
 
 impl Cell {
+    /// Whether there has been the longest lull that a beacon could wait for.
+    pub(super) fn is_lull(&self) -> bool {
+        let frames = FOR_EACH_HOP * u32::from(MOST_HOPS) + RANDOM_PART as u32;
+        self.station.backlog_heard_at.is_none_or(|at| at + self.station.timing.frame() * frames <= self.station.now)
+    }
+
     /// When a beacon may go that is due `at` some time.
     pub(in crate::cell) fn await_lull(&self, at: Instant) -> Instant {
         let Some(heard_at) = self.station.backlog_heard_at.filter(|_| self.station.role == Role::Sensor && at < NEVER)

@@ -181,7 +181,8 @@ impl Neighbours {
             }
         }
         let depth = if now < self.lost.1 && call.depth > self.lost.0 { CUT_OFF } else { call.depth };
-        (neighbour.counter, neighbour.depth, neighbour.terms) = (Some((call.counter, now)), depth, call.terms);
+        (neighbour.counter, neighbour.depth, neighbour.terms) =
+            (Some((call.counter, now)), depth, call.terms.after(neighbour.terms));
         self.has_changed |= neighbour.depth_offered() != offered;
         if let Some(beacon) = call.beacon.as_ref().filter(|beacon| beacon.banner.len() <= MAX_BANNER_BYTES) {
             self.has_news |= neighbour.beaconed_at.replace(now).is_none() || neighbour.banner != beacon.banner;

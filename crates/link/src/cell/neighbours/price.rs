@@ -16,9 +16,9 @@ const FULL_BYTES: f32 = 256.0;
 /// For each grade, the share of full frames that a link loses, and how many clear hops that is worth with its repeats.
 const LOSSES: [f32; 3] = [0.08, 0.5, 0.85];
 const HOPS: [u8; 3] = [1, 3, 6];
-/// About the share that collides on an idle channel, and what a full one adds to that.
+/// About how many others a datagram meets on an idle channel, and what a full one adds to that. Most are hidden from this node.
 const LEAST_COLLIDING: f32 = 0.03;
-const COLLIDING: f32 = 0.6;
+const COLLIDING: f32 = 1.8;
 /// These are logarithms of odds. The bounds keep a long past from hiding a change.
 const DEARER_FROM: f32 = 2.5;
 const CHEAPER_BELOW: f32 = -1.0;

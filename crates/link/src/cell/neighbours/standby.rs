@@ -32,7 +32,7 @@ impl Cell {
         let Some(node) = self.neighbours.all.values().filter(is_fit).min_by_key(rank).map(|it| it.party.node) else {
             return;
         };
-        if at <= now && self.station.floor.load(now) < MOST_LOAD {
+        if at <= now && self.station.floor.load(now) < MOST_LOAD && self.is_lull() {
             self.join(node);
         }
         let review_at = if now < at { at } else { now + self.station.timing.frame() };

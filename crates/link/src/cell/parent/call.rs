@@ -59,7 +59,8 @@ impl Parent {
             None => self.is_closing = books_tail.is_some(),
         }
         self.pace.follow_crowd(crowd, duty, station);
-        let (is_crowd, is_reply) = (self.pace.books, self.speaker(now).is_some() || self.is_closing);
+        let speaker = self.speaker(now);
+        let (is_crowd, is_reply) = (self.pace.books, speaker.is_some() || self.is_closing);
         self.speaker = None;
         let books = is_crowd || heading.lent.is_some();
         let affordable =
@@ -144,6 +145,7 @@ impl Parent {
         if (station.role.is_carrier() || !books) && !self.pace.is_thrifty() {
             room.shorten(&claims, (pause, self.counter), &timing);
         }
+        heading.lent.is_none().then(|| self.keep_bursts_for(speaker, &seats, &mut claims, station));
         let has_air = !self.is_closing
             && !self.pace.is_thrifty()
             && affordable[Lane::Normal as usize] >= 2 * timing.burst() as usize * timing.frame_bytes;
@@ -255,8 +257,9 @@ impl Parent {
         let airtime = timing.airtime(CallSeal::OVERHEAD + call.to_bytes().len());
         let mut gap = self.pace.take_gap(call.terms.books, timing).max(self.gap_for_others(call, airtime, station));
         if turns.is_empty() && !call.terms.books {
-            (gap, call.terms.crowd) =
-                (Duration::ZERO, if call.terms.crowd.get() > 2 { call.terms.crowd } else { Level::default() });
+            // Only a joiner has yet to learn the crowd.
+            let tells_crowd = call.terms.crowd.get() > 2 && (call.beacon.is_some() || !call.welcomes.is_empty());
+            (gap, call.terms.crowd) = (Duration::ZERO, if tells_crowd { call.terms.crowd } else { Level::default() });
         }
         // The steps of an exchange follow each other closely, and the floor rests afterwards.
         let is_brief = self.pace.replies && !self.has_burst(call, timing);

@@ -11,6 +11,7 @@ use embermesh_hop::timing::SYNC;
 use embermesh_hop::wire::Seat;
 
 use super::Parent;
+use super::schedule::Claim;
 use crate::Lane;
 
 impl Parent {
@@ -39,6 +40,20 @@ impl Parent {
         let awaits_gap = (member.asked.is_some() || self.is_closing && member.owed.is_none())
             && now < self.pace.free_at[Lane::Urgent as usize];
         (is_due && !awaits_gap && !station.floor.is_held(now)).then_some(self.pace.synced_at)
+    }
+
+    /// Where cells overlap, only the `speaker` is sure to hear the call. Another's burst would idle the whole cell if that missed it.
+    pub(super) fn keep_bursts_for(
+        &self,
+        speaker: Option<Seat>,
+        seats: &[Seat],
+        claims: &mut [Claim],
+        station: &Station,
+    ) {
+        if self.pace.replies && station.is_amid_rivals() {
+            let others = seats.iter().zip(claims).filter(|(seat, it)| Some(**seat) != speaker && !it.has_urgent_turn());
+            others.for_each(|(_, claim)| claim.turn_bytes = claim.turn_bytes.min(station.timing.frame_bytes));
+        }
     }
 
     /// See [`Station::notice_delay`]. A parent that took its turns for missed would call again, over the very frames that it awaits.

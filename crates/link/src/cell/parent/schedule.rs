@@ -128,7 +128,8 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         room.lengthen(&backlogs, claims, &mut grants, timing);
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
         let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
-        let bytes = match others.iter().find(|&&index| claims[index].turn_bytes > 0) {
+        let bytes = match order.iter().find(|&&index| claims[index].turn_bytes > 0 && !claims[index].has_urgent_turn())
+        {
             Some(&first) if claims[first].is_lent => (LEAST_LENT_FRAMES + 1) * timing.frame_bytes,
             first => first.map_or(0, |&first| Size::at_least(first_frame(first)).bytes()).max(timing.frame_bytes),
         };
