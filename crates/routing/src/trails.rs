@@ -19,6 +19,8 @@ pub(crate) struct Trail {
     /// The neighbours that know of it, and so must hear when it breaks.
     pub told: SmallVec<[NodeId; 2]>,
     pub learnt_at: Instant,
+    /// The neighbour has told of it. That one will withdraw it too, and does not tell of it twice.
+    pub is_reported: bool,
 }
 
 #[derive(Debug)]
@@ -46,13 +48,18 @@ impl Trails {
 
     /// Only a cheaper trail replaces another, which is what keeps them free of loops. Returns whether it did.
     pub fn learn(&mut self, destination: NodeId, via: NodeId, cost: u32, now: Instant) -> bool {
-        let blank = Trail { via, cost: u32::MAX, told: SmallVec::new(), learnt_at: now };
+        let blank = Trail { via, cost: u32::MAX, told: SmallVec::new(), learnt_at: now, is_reported: false };
         let trail = self.by_destination.entry(destination).or_insert(blank);
         let better = cost < trail.cost;
         if better {
+            trail.is_reported &= trail.via == via;
             (trail.via, trail.cost, trail.learnt_at) = (via, cost, now);
         }
         better
+    }
+
+    pub fn note_report(&mut self, destination: NodeId, from: NodeId) {
+        self.by_destination.entry(destination).and_modify(|trail| trail.is_reported |= trail.via == from);
     }
 
     /// Notes that `neighbour` knows the trail, and returns whether that is new.

@@ -177,7 +177,8 @@ impl Router {
                 self.discoveries.restart(now);
             }
         }
-        if has_new_bar || (had_route && !has_route) {
+        let is_reported = self.trails.get(destination).is_some_and(|trail| trail.is_reported);
+        if has_new_bar || (had_route && !has_route && !is_reported) {
             // A lookup may have been answered from this gradient.
             self.drop_trail(destination);
         }

@@ -56,6 +56,9 @@ impl Router {
             return;
         }
         self.learn_trail(destination, hop, now);
+        if self.neighbours.get(&hop.via).is_some_and(|one| one.pace.is_in_rounds) {
+            self.trails.note_report(destination, hop.via);
+        }
         self.answer_lookups(destination, now);
     }
 
@@ -156,6 +159,23 @@ mod tests {
             is_taken
         });
         assert_eq!(taken, [true, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_trail_that_was_reported_in_rounds_outlasts_the_gradient() {
+        let (peer, destination, now) = (NodeId(2), NodeId(9), Instant::ZERO);
+        let mut router = Router::new(NodeId(1), Role::Sensor, 0);
+        router.meet(peer, Role::Sensor, 200_000);
+        router.set_pace(peer, crate::Pace { is_modem: true, is_in_rounds: true, ..Default::default() });
+        let distance = crate::gossip::Distance { serial: Default::default(), cost: 2000 };
+        let advert = crate::gossip::Advert { destination, role: Role::Sensor, distance };
+        router.hear(peer, Gossip::Adverts(vec![advert]), now);
+        router.handle_timeout(now + std::time::Duration::from_secs(1), |_| false);
+        assert!(router.route(destination).is_some());
+        router.hear(peer, Gossip::Retractions(vec![destination]), now);
+        router.hear(peer, Gossip::Trails(vec![Way { destination, cost: 2000 }]), now);
+        router.handle_timeout(now + std::time::Duration::from_secs(2), |_| false);
+        assert!(router.route(destination).is_some());
     }
 
     #[test]
