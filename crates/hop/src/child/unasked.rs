@@ -260,7 +260,10 @@ impl Child {
 
     fn window(&self, rank: Rank, station: &Station) -> u32 {
         let (crowd, now) = (self.terms.crowd.get(), station.now);
+        // Such a carrier's children come one by one, and its pace is only the length of its last round.
+        let is_passing = self.parents_role.is_carrier() && !self.terms.books;
         let (least, widest) = match rank {
+            _ if self.joining.is_some() && is_passing => (LEAST_WINDOW, WIDEST_FOR_A_JOIN),
             _ if self.joining.is_some() => (crowd.max(self.asking.crowd).max(LEAST_WINDOW), WIDEST_FOR_A_JOIN),
             _ => (if self.terms.books && rank != Rank::Urgent { crowd } else { 0 }, NARROW + WIDEST_FOR_EACH * crowd),
         };
@@ -268,7 +271,8 @@ impl Child {
         let soon = station.floor.slots_within(SOON, now).max(2);
         let waited = if now.max(station.kept_until) < station.floor.free_at() { LEAST_WINDOW.min(soon) } else { 0 };
         // No answer comes sooner than the parent's pace allows.
-        let unhurried = if rank == Rank::Urgent { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
+        let unhurried =
+            if rank == Rank::Urgent || is_passing { 0 } else { steps_in(self.terms.pace() / 4, station.timing.slot()) };
         let grown = self.asking.failed.map_or(0, |last| {
             (last * if last < NARROW && soon > LEAST_WINDOW { 3 } else { 2 }).max(soon.min(2 * LEAST_WINDOW))
         });

@@ -13,10 +13,12 @@ use super::neighbours::Neighbour;
 
 /// A path must be used once it has lasted this long. A carrier that stays is served as a post is.
 const PASSING_FOR: Duration = Duration::from_secs(60);
-/// A sensor is hushed only if the carrier has the first of these many children, or it hears the second many sensors itself. Among
-/// fewer, the lanes between sensors take little air, and are how a load crosses to another hub.
+/// On a slow modem the joins alone take longer. So a hush lasts for up to so many frames where turns wait this long, or it has yet to join.
+const PASSING_FRAMES: u32 = 700;
+const LONG_WAIT: Duration = Duration::from_secs(10);
+/// A sparse island is hushed only by a carrier with so many children. Its lanes take little air, and are how a load crosses to
+/// another hub.
 const CROWD: u32 = 32;
-const DENSE: u32 = 5;
 /// A hush outlasts the loss of some of the carrier's calls.
 const LASTS_FOR_CALLS: u32 = 3;
 /// A hushed node draws among so many slots for each pair of its neighbours. The talk of a crowd grows with those pairs.
@@ -49,20 +51,21 @@ impl Cell {
         let (now, timing, caller) = (self.station.now, self.station.timing, &self.neighbours.all[&call.from.node]);
         // A path to a post that does not need the carrier may be older than its pass.
         let is_the_way = self.depth == CUT_OFF || call.depth < self.depth;
-        if self.station.role != Role::Sensor || !caller.is_passing(now) || !is_the_way {
+        let is_unmet = !self.meetings.contains_key(&call.from.node) && self.joins_unasked(caller, self.depth);
+        let is_behind = is_unmet || call.terms.wait() >= LONG_WAIT;
+        let ends_at = caller.came_at + PASSING_FOR.max(timing.frame() * PASSING_FRAMES * is_behind.into());
+        if self.station.role != Role::Sensor || !caller.role.is_carrier() || ends_at <= now || !is_the_way {
             return;
         }
-        let sensors = self.neighbours.all.values().filter(|it| it.role == Role::Sensor).count() as u32;
-        if call.terms.crowd.get() < CROWD && sensors < DENSE {
+        if call.terms.crowd.get() < CROWD && !self.neighbours.are_dense() {
             return;
         }
         // Its own backlog should wait for the join, and not go by a neighbour that has joined sooner.
-        let is_unmet = !self.meetings.contains_key(&call.from.node) && self.joins_unasked(caller, self.depth);
         let round = call.round(&timing);
         if is_unmet || round > 3 * timing.frame() || !call.terms.wait().is_zero() {
             let gap = (timing.slot() * call.terms.gap.get()).max(caller.interval * is_unmet.into());
             let until = now + (round + gap + timing.longest_call()) * LASTS_FOR_CALLS;
-            self.hush.until = self.hush.until.max(until.min(caller.came_at + PASSING_FOR));
+            self.hush.until = self.hush.until.max(until.min(ends_at));
         }
         self.hush.round_ends = self.hush.round_ends.max(now + round);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::Child;
-use embermesh_hop::timing::NEVER;
+use embermesh_hop::timing::{LAG, NEVER};
 use embermesh_hop::wire::{CUT_OFF, Depth};
 
 use super::Neighbour;
@@ -18,7 +18,7 @@ use crate::duty::Duty;
 /// A neighbour that has been given up is left alone for so many frames, which doubles so often at most.
 const SHUNNED_FRAMES: u32 = 16;
 const MOST_DOUBLINGS: u8 = 5;
-/// A carrier that has so many children is joined only by sensors that have no other way out.
+/// A carrier that has so many children, or twice as many if it takes no bookings, is joined only by sensors that have no other way out.
 const CARRIERS_CROWD: u32 = 16;
 /// The share of its savings that a node may have spent, and still make a meeting that it could do without.
 const SPARE_UNTIL: f32 = 0.4;
@@ -49,8 +49,13 @@ impl Cell {
         let has_dear_uplink = uplink.min_by_key(|it| it.depth_offered()).is_none_or(|it| it.hops() > 1);
         // Under a duty cycle, a meeting that is only nice to have comes out of both ends' savings.
         let is_dear = |it: &Neighbour| duty.spent_share(now) > SPARE_UNTIL || it.terms.is_overworked;
+        // Any link of a sparse island may be the way from one carrier to the next, and a quick modem can afford them all.
+        let may_bridge = self.station.timing.frame() <= LAG
+            && !self.neighbours.are_dense()
+            && self.neighbours.all.values().any(|it| it.role.is_carrier());
         let is_timely = |it: &Neighbour| match depth.saturating_sub(it.depth_offered()) {
             _ if it.role != Role::Sensor => true,
+            _ if may_bridge && !is_dear(it) => true,
             0 if is_untimely && !is_stranded(it) || is_needless(it) => false,
             0 => !is_dear(it) || self.meetings.is_empty() || source.is_worth_a_meeting(it.party.node, &it.banner),
             _ if depth == CUT_OFF => true,
@@ -121,7 +126,7 @@ impl Cell {
         };
         neighbour.role.is_carrier()
             && self.station.role == Role::Sensor
-            && (neighbour.terms.crowd.get() < CARRIERS_CROWD
+            && (neighbour.terms.crowd.get() < CARRIERS_CROWD * if neighbour.terms.books { 1 } else { 2 }
                 || depth == CUT_OFF && !self.children.keys().any(is_another))
     }
 

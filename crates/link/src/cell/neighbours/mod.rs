@@ -41,6 +41,8 @@ const NEWS_WITHIN: (Duration, u32) = (Duration::from_secs(5), 40);
 const ROUTE_WITHIN: u32 = 160;
 /// A neighbour has been away if it has missed so many beacons.
 const MISSED_WHILE_AWAY: u32 = 4;
+/// An island is dense where a node hears so many sensors.
+const DENSE: usize = 5;
 /// A neighbour that is heard again within this time has not been away.
 const SHORT_SILENCE: Duration = Duration::from_secs(30);
 
@@ -212,6 +214,10 @@ impl Neighbours {
     pub fn doubt_routes(&mut self, former: Depth, station: &Station) {
         self.all.values_mut().filter(|it| it.role == Role::Sensor).for_each(|it| it.depth = CUT_OFF);
         self.lost = (former, station.now + NEWS_WITHIN.0 + station.timing.frame() * NEWS_WITHIN.1);
+    }
+
+    pub fn are_dense(&self) -> bool {
+        self.all.values().filter(|it| it.role == Role::Sensor).nth(DENSE - 1).is_some()
     }
 
     pub fn is_nearer(&self, node: NodeId, depth: Depth) -> bool {
