@@ -121,6 +121,8 @@ pub struct Child {
     last_short: Option<ShortTag>,
     /// Until then it takes no short entry.
     wary_until: Instant,
+    /// When the last tail that was for it will be over, and its acknowledgement will have been asked for.
+    tail_ends: Instant,
     /// A task has come since its last frame.
     owes_receipt: bool,
     wish: Option<Wish>,
@@ -183,6 +185,7 @@ impl Child {
             disowned: 0,
             last_short: None,
             wary_until: Instant::ZERO,
+            tail_ends: Instant::ZERO,
             owes_receipt: false,
             wish: None,
             hushed: None,

@@ -17,7 +17,7 @@ impl Child {
         !station.may_sleep || station.timing.frame() * self.terms.crowd.get() >= BOOKS_FROM
     }
 
-    /// Until when it listens for an answer or a turn that its parent owes it now.
+    /// Until when it listens for an answer, a turn or a tail that its parent owes it now.
     pub fn listens_until(&self, station: &Station) -> Instant {
         if let Some(turn) = self.turn {
             return turn.round_ends.max(turn.at + station.timing.slot());
@@ -29,7 +29,9 @@ impl Child {
         let promised = self.promised.map(|(from, _)| from).filter(|from| has_records && is_near(from));
         let sent = meeting.is_some_and(|it| it.has_flights()).then_some(self.sent_at);
         let owed = promised.into_iter().chain(sent).filter(|_| !self.asking.has_failed());
-        owed.map(|from| self.overdue_at(from, station)).chain(self.answer_due_by(station)).max().unwrap_or_default()
+        owed.map(|from| self.overdue_at(from, station))
+            .chain(self.answer_due_by(station))
+            .fold(self.tail_ends, Instant::max)
     }
 
     /// The bytes that have been pulled, and are yet to go.
