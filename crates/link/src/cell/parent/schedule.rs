@@ -128,10 +128,11 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         room.lengthen(&backlogs, claims, &mut grants, timing);
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
         let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
-        let bytes = match order.iter().find(|&&index| claims[index].turn_bytes > 0 && !claims[index].has_urgent_turn())
-        {
-            Some(&first) if claims[first].is_lent => (LEAST_LENT_FRAMES + 1) * timing.frame_bytes,
-            first => first.map_or(0, |&first| Size::at_least(first_frame(first)).bytes()).max(timing.frame_bytes),
+        let waiting =
+            (0..claims.len()).filter(|&index| claims[index].turn_bytes > 0 && !claims[index].has_urgent_turn());
+        let bytes = match waiting.min_by_key(|&index| claims[index].place()) {
+            Some(first) if claims[first].is_lent => (LEAST_LENT_FRAMES + 1) * timing.frame_bytes,
+            first => first.map_or(0, |first| Size::at_least(first_frame(first)).bytes()).max(timing.frame_bytes),
         };
         room.round = room.round.min(for_others.max(timing.turn(bytes) + room.guard));
     }
@@ -395,6 +396,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn whoever_is_first_in_line_finds_room_beside_urgent_data(
+            drawn in prop::collection::vec((any::<bool>(), 0..50u64, 1..400usize), 1..4),
+        ) {
+            let claims = Vec::from_iter(drawn.into_iter().map(|(is_urgent, due_s, turn_bytes)| Claim {
+                rank: if is_urgent { Rank::Urgent } else { Rank::Normal },
+                ..claim(Rank::Normal, due_s, turn_bytes)
+            }));
+            let slow = Timing { byte: 2 * LORA.byte, ..LORA };
+            prop_assert!(schedule(&claims, ROOM, &slow).iter().flatten().any(|grant| grant.turn.is_some()));
+        }
+
         #[test]
         fn nothing_is_given_out_twice_and_somebody_is_always_served(
             drawn in prop::collection::vec((0..3usize, 0..50u64, any::<bool>(), 0..500usize, 1..3000usize), 1..80),
