@@ -41,9 +41,9 @@ impl Busy {
         }
     }
 
-    /// When a datagram of this airtime may begin.
-    pub fn has_room_at(&self, airtime: Duration) -> Instant {
-        let mut total = airtime.as_micros() as u64;
+    /// When a datagram of this airtime may begin, if so much has been `unheard`.
+    pub fn has_room_at(&self, airtime: Duration, unheard: Duration) -> Instant {
+        let mut total = (airtime + unheard).as_micros() as u64;
         if total + u64::from(self.total) <= MOST_US {
             return Instant::ZERO;
         }
@@ -66,7 +66,7 @@ mod tests {
     fn a_sender_that_heeds_it_is_busy_for_nearly_nine_tenths_of_any_ten_seconds() {
         let (mut busy, mut now, frame) = (Busy::default(), Instant::ZERO, Duration::from_millis(390));
         let ends = [(); 200].map(|()| {
-            now = now.max(busy.has_room_at(frame)) + frame;
+            now = now.max(busy.has_room_at(frame, Duration::ZERO)) + frame;
             busy.count(now, frame);
             now.as_micros()
         });

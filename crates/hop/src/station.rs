@@ -34,6 +34,8 @@ pub struct Station {
     pub timing: Timing,
     pub floor: Floor,
     busy: Busy,
+    /// No parent plans its rests. A datagram that is lost takes its time too, so it leaves room for one more than it has heard.
+    pub is_unplanned: bool,
     pub call_seal: CallSeal,
     pub join_seal: CallSeal,
     /// The latest time that the caller has given.
@@ -77,6 +79,7 @@ impl Station {
             timing,
             floor: Floor::new(timing.slot(), now),
             busy: Busy::default(),
+            is_unplanned: true,
             call_seal: CallSeal::of_kind(&fleet_key, CALL, timing.frame_bytes),
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
@@ -174,12 +177,16 @@ impl Station {
     /// Counts a datagram that `ends` then. Nothing begins in open time until the radio has room for a frame.
     pub fn count_busy(&mut self, ends: Instant, airtime: Duration) {
         self.busy.count(ends, airtime);
-        self.floor.close(self.now, self.busy.has_room_at(self.timing.frame()));
+        self.floor.close(self.now, self.has_room_at(self.timing.frame_bytes));
     }
 
     /// Whether it can send so many bytes now, and keep its radio under 90%. No parent knows all that its child hears.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.busy.has_room_at(self.timing.airtime(bytes)) <= self.now
+        self.has_room_at(bytes) <= self.now
+    }
+
+    fn has_room_at(&self, bytes: usize) -> Instant {
+        self.busy.has_room_at(self.timing.airtime(bytes), self.timing.frame() * self.is_unplanned.into())
     }
 
     /// A datagram of this `airtime` has been heard. If this node took its modem to be sending meanwhile, that was in fact waiting
