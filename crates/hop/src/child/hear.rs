@@ -10,10 +10,12 @@ use super::need::RECEIPT_BYTES;
 use super::{Asking, Child, Event, Turn};
 use crate::lane::Lane;
 use crate::station::Station;
-use crate::wire::{Answer, Call, Entry, Rank, Welcome};
+use crate::wire::{Answer, Call, Entry, Level, Rank, Welcome};
 
 /// After a wrong short tag it takes none for this long, which leaves a forger one guess in 65,536 for each such time.
 const WARY_FOR: Duration = Duration::from_secs(3600);
+/// A parent's wait can grow as fast as time passes, and a child that it has forgotten would then wait for ever.
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
 /// One frame that is disowned may have been garbled, or have come twice.
 const MOST_DISOWNED: u8 = 2;
 
@@ -33,6 +35,7 @@ impl Child {
         let is_in_tail = call.terms.is_behind && self.terms.tail.get() > call.terms.tail.get();
         (self.terms, self.parents_role, self.turn) = (call.terms.after(self.terms), call.role, None);
         self.called_at = now;
+        self.terms.wait = if self.terms.wait() > LONGEST_WAIT { Level::tenths(LONGEST_WAIT) } else { self.terms.wait };
         self.vigil.hear(now);
         let welcome = call.welcomes.iter().find(|welcome| welcome.node == station.own.party.node);
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));

@@ -55,6 +55,11 @@ impl Cell {
         }
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
+            let is_known = self.children.values().any(|child| child.parents_handle() == head.to)
+                || self.neighbours.all.values().any(|it| it.handle == Some(head.from));
+            if !self.neighbours.frames.believes([head.from, head.to], frame[0], is_known) {
+                return;
+            }
             self.speaker = self.sleepers.with_handle(head.from);
             self.hear_sign_of_life(head.from);
             head.is_in_turn.then(|| self.neighbours.hear_turn(head.to, &self.station));

@@ -13,7 +13,7 @@
 //! | `turns`, `price` | the turns that backlogs take, and what a link costs |
 //! | `reception` | which neighbours are faint |
 //! | `choice` | making way for another radio |
-//! | `foreign`, `length` | other networks' packets, and modems that drop long frames |
+//! | `length` | modems that drop long frames |
 //! | `sleep` | holding back what is for a peer that sleeps |
 //! | `casts` | how casts and frames keep out of each other's way |
 //! | `receive`, `transmit`, `compose` | one datagram in, the choice of the next out, and its content |
@@ -28,7 +28,6 @@ mod compose;
 mod earshot;
 mod engine;
 mod exchange;
-mod foreign;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod greet;
@@ -57,7 +56,6 @@ use self::access::Access;
 use self::beacons::Beacons;
 use self::budget::Budget;
 use self::calling::Attempt;
-use self::foreign::Overheard;
 use self::greet::Response;
 use self::meeting::Meeting;
 use self::peer::Peer;
@@ -66,6 +64,7 @@ use self::turns::Host;
 use self::wire::{BARE_BYTES, CUT_OFF, Depth, Handle};
 use crate::channel::Channel;
 use crate::engine::Elsewhere;
+use crate::foreign::Overheard;
 use crate::handshake::Identity;
 use crate::rota::Hours;
 use crate::strangers::Strangers;

@@ -79,7 +79,11 @@ impl Modem {
                 self.hear_stray(&senders);
             }
         }
-        if !self.overheard.believes(header, senders.iter().any(|id| self.peers[id].is_present)) {
+        if !self.overheard.believes(
+            [header.from, header.to],
+            header.number,
+            senders.iter().any(|id| self.peers[id].is_present),
+        ) {
             return;
         }
         if header.cue != Cue::Done {

@@ -29,6 +29,7 @@ use embermesh_trust::Certificate;
 
 use self::choice::Choice;
 use self::price::Reception;
+use crate::foreign::Overheard;
 use crate::handshake::Identity;
 use crate::strangers::Strangers;
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
@@ -49,6 +50,8 @@ const SHORT_SILENCE: Duration = Duration::from_secs(30);
 pub struct Neighbour {
     pub party: Party,
     former: Option<Party>,
+    /// Once it has called.
+    pub handle: Option<Handle>,
     pub role: Role,
     pub depth: Depth,
     pub terms: Terms,
@@ -96,6 +99,7 @@ pub struct Neighbours {
     pub all: BTreeMap<NodeId, Neighbour>,
     pub choice: Choice,
     pub strangers: Strangers,
+    pub frames: Overheard,
     /// Somebody new or long silent, or a new banner, has been heard.
     pub has_news: bool,
     /// Something has changed that may give a use for a join.
@@ -129,6 +133,7 @@ impl Neighbours {
         let neighbour = self.all.entry(party.node).or_insert_with(|| Neighbour {
             party,
             former: None,
+            handle: None,
             role,
             depth: CUT_OFF,
             terms: Terms::default(),
@@ -173,6 +178,7 @@ impl Neighbours {
     pub fn hear_call(&mut self, call: &Call, bytes: usize, station: &Station) -> bool {
         let now = station.now;
         let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
+        neighbour.handle.get_or_insert_with(|| station.handle_of(call.from.node));
         let offered = neighbour.depth_offered();
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {

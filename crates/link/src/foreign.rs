@@ -4,8 +4,8 @@
 
 use std::collections::VecDeque;
 
-use super::wire::{Header, NUMBERS};
-
+/// Either engine tells at least so many numbers apart.
+const NUMBERS: u8 = 32;
 const MOST_PAIRS: usize = 64;
 /// A number that is up to this far ahead of the last has counted upward.
 const LONGEST_STEP: u8 = 8;
@@ -17,20 +17,20 @@ const MOST_STRAYS: u8 = 8;
 
 #[derive(Default)]
 pub struct Overheard {
-    /// The last header between each two handles, the latest first, and how often its number has been repeated.
-    pairs: VecDeque<(Header, u8)>,
+    /// The last number between each two handles, the latest first, and how often it has been repeated.
+    pairs: VecDeque<([u8; 2], u8, u8)>,
     strays: u8,
 }
 
 impl Overheard {
-    /// Notes a header, and returns whether it seems to be of this mesh.
-    pub fn believes(&mut self, header: Header, is_sender_known: bool) -> bool {
-        let place = self.pairs.iter().position(|(last, _)| (last.from, last.to) == (header.from, header.to));
+    /// Notes a frame between two handles, and returns whether it seems to be of this mesh.
+    pub fn believes(&mut self, ends: [u8; 2], number: u8, is_sender_known: bool) -> bool {
+        let place = self.pairs.iter().position(|(theirs, ..)| *theirs == ends);
         let last = place.and_then(|place| self.pairs.remove(place));
-        let step = last.map(|(last, _)| header.number.wrapping_sub(last.number) % NUMBERS as u8);
-        let repeats = last.filter(|_| step == Some(0)).map_or(0, |(_, repeats)| repeats.saturating_add(1));
+        let step = last.map(|(_, last, _)| number.wrapping_sub(last) % NUMBERS);
+        let repeats = last.filter(|_| step == Some(0)).map_or(0, |(.., repeats)| repeats.saturating_add(1));
         self.pairs.truncate(MOST_PAIRS - 1);
-        self.pairs.push_front((header, repeats));
+        self.pairs.push_front((ends, number, repeats));
         if !is_sender_known {
             self.strays = if matches!(step, Some(1..=LONGEST_STEP)) { 0 } else { self.strays.saturating_add(1) };
         }
