@@ -122,7 +122,14 @@ impl Exposures {
         if self.flows.get(&id).is_none_or(|exposure| exposure.waiting.is_empty()) {
             return;
         }
-        let (now, is_alone) = (io.now(), takers(id, io).next().is_none());
+        let now = io.now();
+        let oldest = io.flows.get(&id).and_then(|flow| flow.among(&self.flows[&id].waiting).next());
+        let is_late = oldest.is_some_and(|held| io.clock.least_age(held.stamp) >= LATE_AFTER);
+        // Rounds take a minute or more to give up a neighbour that has gone.
+        let has_gone = |one: &Neighbour| {
+            one.is_in_rounds && now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER)
+        };
+        let is_alone = takers(id, io).all(|one| is_late && has_gone(one));
         // What has gone in turns takes no more air, though a frugal parent may be long in signalling custody.
         let handed_until = takers(id, io).filter_map(|one| one.handed_until).max().filter(|at| *at > Instant::ZERO);
         let on_one_disk = io.flows.get(&id).map(|flow| {
