@@ -57,7 +57,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A lost disk holds up tasks for a minute at most](tasks-in-doubt.md)
 - [A second disk for unread reports](unread-reports.md)
 - [A crowd that begins an overload at once](crowd-begins-at-once.md)
-- [A batch could reserve its air](reserving-the-air.md)
+- [A batch reserves its air](reserving-the-air.md)
+- [Second copies when a parent in rounds is lost](when-a-parent-is-lost.md)
 - [Refusing readings from the start of an overload](window-for-readings.md)
 
 ## The node's parts and their speed

@@ -932,3 +932,18 @@ None of these changes a verdict on a mesh without leaves. No second reader has c
 | The checker takes no leaf for a second disk, and no path through one. A leaf that hears several nodes counts as joined to one, which leads to the first post if any does. | It relays nothing, and has one parent. |
 | A leaf counts as a node with no battery whose clock is always wrong. Its readings may be late by its time off, and by a sixteenth of the time before that. | It has no wall clock, and writes its running time at such intervals. Its tasks get no such excuse. |
 | After its destination has lost a disk, a message may stay in doubt if its source is a leaf that has restarted or let it lapse, or if its destination is a leaf that has restarted again. | A leaf cannot prove its time off, and keeps one age for all of a flow's lapsed messages. **Looser than for a node** in that last part. Before the excuse, 16 of 3,000 seeds failed so. |
+
+## Batches that wait for a reservation
+
+These are in `custody/full_air.rs`, and no second reader has checked them yet.
+
+| change | why |
+| --- | --- |
+| `an_overloaded_channel_leaves_no_backlog_on_one_disk` ends by giving each source 100 readings. It now waits twice their airtime between sources. | **Looser.** It demanded that thirty such batches be accepted within seconds. They need 46 s of the channel, so that was the loss itself. It still demands that each source takes a whole batch again after the overload. |
+| `offer_and_watch` made its calls one after another, and now makes them all at once. | Stricter. A call that waits a round trip would otherwise have spread the sources out. A reading's age counts from the call. |
+| Five sources at five times the channel were allowed 35 s, and now have 30. | Stricter. |
+
+## A new test of a post's death
+
+`readings_get_their_second_disks_in_time_when_a_post_dies` was written with a LoRa camp of 12 as well. One of its readings took 40 s at one timing, so that camp was left out before the test
+was first committed. The known issues list it, and a camp of 30 is played as the open bug.

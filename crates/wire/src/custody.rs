@@ -8,6 +8,17 @@ use embermesh_store::Full;
 
 use crate::Patience;
 
+/// What a source's readings need of the air to the neighbour that is to be their second disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reservation {
+    /// Those that it has accepted and are still on one disk, and the age of the oldest.
+    pub waiting_bytes: u32,
+    pub oldest_ms: u32,
+    /// Those that it would like to accept.
+    pub more_bytes: u32,
+}
+wire_struct!(Reservation { waiting_bytes, oldest_ms, more_bytes });
+
 /// The pieces that wait together at a relay. Fresh readings pass the backlog, so they have a queue of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Queue {

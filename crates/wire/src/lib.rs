@@ -39,7 +39,7 @@ mod tests;
 pub use abridge::RecentRecords;
 pub use after_file::AfterFile;
 pub use coding::{Coding, Pattern};
-pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, RunHeader, Terms};
+pub use custody::{Answer, Offer, Purpose, Query, Queue, Reason, Reservation, RunHeader, Terms};
 pub use decrees::{DecreeSums, PageName, PageOffer};
 pub use errand::Errand;
 #[cfg(feature = "std")]

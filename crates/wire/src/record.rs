@@ -11,7 +11,8 @@ use crate::logs::LogTalk;
 use crate::object::{CharterTalk, KeepingTalk, PartTalk, ShortName, Symbols};
 use crate::parcel::Parcel;
 use crate::{
-    Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, RunHeader, SharedNotice,
+    Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, Reservation, RunHeader,
+    SharedNotice,
 };
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
@@ -82,6 +83,13 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// It takes the place of the sender's last.
+    Reserve(Reservation),
+    /// So much more would arrive in time. The source should use it within that span, and not ask again before.
+    Reserved {
+        bytes: u32,
+        good_for_ms: u16,
+    },
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
     /// A record with alerts or a group's task follows, as [`RecentRecords`](crate::RecentRecords) shortens it.
@@ -131,6 +139,8 @@ wire_enum!(Record {
     153 => TurnedAway { flow, pieces },
     160 => PatientRun { header, patience },
     170 => Logs(talk),
+    178 => Reserve(reservation),
+    179 => Reserved { bytes, good_for_ms },
     210 => Charter(talk),
     211 => Parts { object, talk },
     212 => Symbols(symbols),

@@ -111,6 +111,7 @@ impl Core {
                 let record = neighbour.abridged_heard.restore(input.rest())?;
                 return self.hear_abridged(from, lane, &record);
             }
+            Record::Reserved { bytes, good_for_ms } => self.source().hear_reserved(from, bytes, good_for_ms),
             Record::Checkup(checkup) => return self.source().hear_checkup(*checkup),
             Record::Hello(hello) => match Traits::read(input.rest()) {
                 Some(traits) => self.hear_hello(from, hello, traits),

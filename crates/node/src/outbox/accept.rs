@@ -12,12 +12,12 @@ use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Extension, Head};
 use embermesh_wire::{LEAFS_SPANS, prior_age_extensions};
 
-use super::Source;
 use super::identity::refill::Repeat;
 use super::identity::relist::list_in_later;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use super::secrecy::{is_for_a_gateway, make_piece, require_key_of};
+use super::{Outbox, Source};
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::io::Effect;
@@ -61,7 +61,7 @@ pub(super) fn origin_of(envelope: &Envelope) -> Origin {
 }
 
 impl Source<'_> {
-    pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
+    pub(super) fn accept_batch(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
         self.outbox.listed_in_batch = Some(Default::default());
         let mut refused = Refused::default();
         let mut written: Vec<(FlowId, Ranges)> = Vec::new();
@@ -139,7 +139,9 @@ impl Source<'_> {
             self.outbox.devices.handle_task(FlowId { epoch: self.io.epoch, ..flow }, end, self.io.vault);
         }
         self.io.counters.accepted += 1;
-        self.outbox.exposures.note_exposed(flow, draft.pieces(), &self.io);
+        if let Some(bytes) = self.outbox.exposures.note_exposed(flow, draft.pieces(), &self.io) {
+            self.outbox.reserving.charge(draft.head.len, bytes, self.io.now());
+        }
         if flow.class.is_urgent() {
             self.io.mesh.expedite_lookup(flow.destination);
         }
@@ -295,7 +297,10 @@ impl Source<'_> {
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
         if class == Class::Reading {
-            let verdict = self.outbox.exposures.check_air(flow, &self.io);
+            let Outbox { exposures, reserving, .. } = self.outbox;
+            let verdict = exposures.check_air(flow, &self.io);
+            let waiting_bytes = || exposures.waiting(&self.io).waiting_bytes.into();
+            let verdict = verdict.and_then(|()| reserving.check(len, waiting_bytes, self.io.now()));
             verdict.inspect_err(|_| self.io.flow_mut(flow).send_oldest_first())?;
         }
         let ask = || self.io.vault.permit_to_note(self.outbox.keys.note_bytes());

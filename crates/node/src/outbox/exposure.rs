@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use embermesh_api::Refusal;
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
+use embermesh_wire::Reservation;
 
 use crate::flow::Held;
 use crate::io::Io;
@@ -37,7 +38,7 @@ const NEAR_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The airtime of so much does not count toward a link's being far.
 const QUEUED_KB: u64 = 4;
 /// So much may wait however slow the air is, so that a sensor's usual readings ride out another's storm.
-const LEAST_WAITING_BYTES: u64 = 4 << 10;
+pub(super) const LEAST_WAITING_BYTES: u64 = 4 << 10;
 /// Under a duty cycle only so much may, which shares one frame with its heads and a seal.
 const LEAST_RATIONED_BYTES: u64 = 120;
 /// Readings fit a duty cycle if their bytes need no more than this part of what it earns. Heads and talk take the rest.
@@ -73,6 +74,8 @@ pub struct Exposures {
     flows: BTreeMap<FlowId, Exposure>,
     /// When [`FITTING_PART`] of a duty cycle will have earned the airtime for all the readings so far.
     earned_at: Instant,
+    /// When a flow last had nobody to go to.
+    alone_at: Instant,
 }
 
 /// One flow's readings that were accepted beside a neighbour, and are still on one disk.
@@ -127,9 +130,11 @@ impl Exposures {
         let is_late = oldest.is_some_and(|held| io.clock.least_age(held.stamp) >= LATE_AFTER);
         // Rounds take a minute or more to give up a neighbour that has gone.
         let has_gone = |one: &Neighbour| {
-            one.is_in_rounds && now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER)
+            let is_silent = now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER);
+            one.is_in_rounds && is_silent && (is_late || one.heard_at < self.alone_at)
         };
-        let is_alone = takers(id, io).all(|one| is_late && has_gone(one));
+        let is_alone = takers(id, io).all(has_gone);
+        self.alone_at = if is_alone { now } else { self.alone_at };
         // What has gone in turns takes no more air, though a frugal parent may be long in signalling custody.
         let handed_until = takers(id, io).filter_map(|one| one.handed_until).max().filter(|at| *at > Instant::ZERO);
         let on_one_disk = io.flows.get(&id).map(|flow| {
@@ -267,9 +272,23 @@ impl Exposures {
         is_behind
     }
 
-    pub(super) fn note_exposed(&mut self, id: FlowId, pieces: Range<Seq>, io: &Io) {
+    /// All the readings that wait for a second disk.
+    pub(super) fn waiting(&self, io: &Io) -> Reservation {
+        let (mut bytes, mut age) = (0, Duration::ZERO);
+        for (id, Exposure { waiting, .. }) in &self.flows {
+            if let Some((flow, oldest)) = io.flows.get(id).and_then(|flow| Some((flow, flow.among(waiting).next()?))) {
+                bytes += air_bytes(flow.bytes_of(waiting), waiting.count());
+                age = age.max(io.clock.least_age(oldest.stamp));
+            }
+        }
+        let [waiting_bytes, oldest_ms] = [bytes, age.as_millis() as u64].map(|it| it.try_into().unwrap_or(u32::MAX));
+        Reservation { waiting_bytes, oldest_ms, more_bytes: 0 }
+    }
+
+    /// Returns what the pieces take on air, if they are of a reading that now waits for a second disk.
+    pub(super) fn note_exposed(&mut self, id: FlowId, pieces: Range<Seq>, io: &Io) -> Option<u64> {
         let cost = takers(id, io).map(|one| one.cost).min();
-        let Some((cost, exposure)) = cost.zip(self.of_new_readings(id, io)) else { return };
+        let (cost, exposure) = cost.zip(self.of_new_readings(id, io))?;
         if let Some(flow) = io.flows.get(&id).filter(|_| exposure.waiting.is_empty()) {
             exposure.fade(io.clock.now());
             let airtime = Duration::from_micros(flow.bytes_of(&flow.on_one_disk()) * u64::from(cost) / 1000);
@@ -279,6 +298,7 @@ impl Exposures {
         let bytes = held.map(|held| air_bytes(held.bytes.into(), 1)).sum();
         exposure.waiting.insert(pieces);
         self.charge_ration(id, bytes, io);
+        Some(bytes)
     }
 
     /// Counts a piece against its flow's allowance of fresh bytes. Returns whether it may go ahead of any backlog.
@@ -311,7 +331,7 @@ fn is_slight_for(neighbour: &Neighbour, bytes: u64) -> bool {
 }
 
 /// The neighbours that could be the flow's second disk, for all that this node knows.
-fn takers<'a>(id: FlowId, io: &'a Io) -> impl Iterator<Item = &'a Neighbour> {
+pub(super) fn takers<'a>(id: FlowId, io: &'a Io) -> impl Iterator<Item = &'a Neighbour> {
     let flow = io.flows.get(&id);
     io.mesh.neighbours().filter(move |one| one.bar().admits(id.class) && !one.is_leaf()).filter(move |one| {
         flow.and_then(|flow| flow.exchange(one.node)).is_none_or(|exchange| !exchange.refusals.any())

@@ -34,6 +34,7 @@ mod questions;
 mod recover;
 mod reporter;
 mod reports;
+mod reserving;
 mod retries;
 mod safekeeping;
 mod secrecy;
@@ -79,6 +80,7 @@ use posts::AlertLimit;
 pub use recover::OutboxNote;
 pub use reporter::Reporter;
 use reports::Reports;
+use reserving::Reserving;
 use retries::GuessedRetries;
 pub use source::Source;
 use underway::Underway;
@@ -113,6 +115,7 @@ pub struct Outbox {
     /// The control messages that were let into a full store.
     beyond_levels: Vec<MessageId>,
     exposures: Exposures,
+    reserving: Reserving,
     packers: Packers,
     alert_limit: AlertLimit,
     pulse: Pulse,
@@ -145,6 +148,7 @@ impl Outbox {
             listed_in_batch: None,
             beyond_levels: Vec::new(),
             exposures: Exposures::default(),
+            reserving: Reserving::default(),
             alert_limit: AlertLimit::default(),
             pulse: Pulse::default(),
             checkups: Checkups::default(),
@@ -225,10 +229,15 @@ impl Outbox {
     }
 
     pub fn poll_deadline(&self, vault: &Vault) -> Option<Instant> {
-        [self.inquiries.due, self.reports.safekeeping.deadline(), self.reports.log.deadline(vault)]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.inquiries.due,
+            self.reserving.deadline(),
+            self.reports.safekeeping.deadline(),
+            self.reports.log.deadline(vault),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 

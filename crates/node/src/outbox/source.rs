@@ -42,6 +42,9 @@ impl<'a> Source<'a> {
     pub fn handle_timeout(&mut self) {
         let now = self.io.now();
         let is_due = |deadline: Option<Instant>| deadline.is_some_and(|at| at <= now);
+        if is_due(self.outbox.reserving.deadline()) {
+            self.give_up_reservation();
+        }
         if is_due(self.outbox.inquiries.due) {
             self.ask_for_outcomes();
         }
@@ -137,6 +140,7 @@ impl<'a> Source<'a> {
 
     pub fn review_exposure(&mut self, id: FlowId) {
         self.outbox.exposures.review_exposure(id, &self.io);
+        self.review_reservation();
     }
 
     pub fn posts(&self) -> Result<Posts, Refusal> {

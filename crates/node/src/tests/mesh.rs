@@ -226,8 +226,11 @@ impl Mesh {
     }
 
     pub fn run_for(&mut self, seconds: u64) {
-        let end = self.now + Duration::from_secs(seconds);
-        while self.now < end {
+        self.run_until(self.now + Duration::from_secs(seconds), |_| false);
+    }
+
+    fn run_until(&mut self, end: Instant, is_done: impl Fn(&Self) -> bool) {
+        while self.now < end && !is_done(self) {
             self.drain_rogue();
             let deadlines = self.hosts.iter().map(|(&node, host)| (host.node.poll_deadline(), node));
             let deadlines = deadlines.chain(self.rogue.as_ref().map(|rogue| (rogue.link.poll_deadline(), ROGUE)));
@@ -264,11 +267,14 @@ impl Mesh {
         }
     }
 
-    /// Disks take no time, so the reply comes at once.
+    /// Disks take no time, so the reply comes at once, unless readings wait for a reservation.
     pub fn call(&mut self, node: u32, request: Request) -> Reply {
         let now = self.clocks();
         self.hosts.get_mut(&node).unwrap().node.handle_request(now, CALL, request);
         self.drain(node);
+        if self.hosts[&node].reply.is_none() {
+            self.run_until(self.now + Duration::from_secs(3), |mesh| mesh.hosts[&node].reply.is_some());
+        }
         self.hosts.get_mut(&node).unwrap().reply.take().unwrap()
     }
 

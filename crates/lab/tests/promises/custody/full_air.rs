@@ -41,16 +41,24 @@ fn offer_and_watch(
     mut watch: impl FnMut(&mut Harness, &[(f64, MessageId)]),
 ) -> Vec<(f64, MessageId)> {
     let (from_s, mut accepted, mut counts) = (mesh.mesh().now_s(), Vec::new(), vec![0; sources.len()]);
+    let mut requests = vec![None; sources.len()];
     while mesh.mesh().now_s() < from_s + seconds {
-        for (&source, count) in sources.iter().zip(&mut counts) {
-            let now_s = mesh.mesh().now_s();
+        let now_s = mesh.mesh().now_s();
+        // No source waits for the answer to another.
+        for ((&source, count), request) in sources.iter().zip(&counts).zip(&mut requests) {
             let reading = Submission { envelope: envelope(1, Class::Reading, None), body: READING.to_vec() };
             let batch = vec![reading; (((now_s - from_s) * a_second) as usize + 1).saturating_sub(*count)];
-            let Reply::Submitted(results) = mesh.call(source, Request::Submit(batch)) else { panic!() };
-            assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Refusal::RateLimited))), "{results:?}");
-            *count += results.iter().flatten().map(|one| accepted.push((now_s, one.id))).count();
+            request
+                .get_or_insert_with(|| (mesh.mesh().request(NodeId(source), Request::Submit(batch)).unwrap(), now_s));
         }
         mesh.run_for(1.0);
+        for (count, request) in counts.iter_mut().zip(&mut requests) {
+            let Some(reply) = request.and_then(|(id, _)| mesh.mesh().take_reply(id)) else { continue };
+            let (Some(Reply::Submitted(results)), Some((_, asked_s))) = (reply, request.take()) else { panic!() };
+            assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Refusal::RateLimited))), "{results:?}");
+            *count += results.iter().flatten().map(|one| accepted.push((asked_s, one.id))).count();
+        }
+        accepted.sort_by(|one, other| one.0.total_cmp(&other.0));
         watch(mesh, &accepted);
     }
     accepted
@@ -81,7 +89,11 @@ fn an_overloaded_channel_leaves_no_backlog_on_one_disk() {
         let sent = sources.iter().map(|&source| mesh.send(source, 1, Class::Alert, b"fire", DAY_S));
         assert!(sent.into_iter().all(|alert| alert.is_ok()));
         mesh.run_for(120.0);
-        sources.iter().for_each(|&source| drop(mesh.readings(source, 1, 100)));
+        for &source in &sources {
+            mesh.readings(source, 1, 100);
+            // All of them at once would be another overload.
+            mesh.run_for(2.0 * 100.0 / channel_a_second);
+        }
     }
 }
 
@@ -348,9 +360,8 @@ fn nor_at_any_timing_when_five_sources_share_the_channel() {
 }
 
 #[test]
-fn five_that_offer_five_times_what_it_carries_are_a_few_seconds_late_at_worst() {
-    let worst_s = Vec::from_iter((0..6).map(|timing| worst_wait_in_an_overload_s(50_000, 5, 5.0, timing)));
-    assert!(worst_s.iter().all(|&seconds| seconds < 35.0), "{worst_s:?}");
+fn nor_when_they_offer_five_times_what_it_carries() {
+    assert_in_time(50_000, 5, 5.0, 6);
 }
 
 /// None can tell at first that the others have begun too.
@@ -359,11 +370,39 @@ fn no_reading_is_late_when_thirty_begin_at_once() {
     assert_in_time(250_000, 30, 5.0, 2);
 }
 
-/// An open bug. Each takes its first batch as a lone source must, and cannot tell that the others have done the same.
+/// Only their post can tell each that the others have batches too.
 #[test]
-#[should_panic(expected = "a second disk came late")]
 fn nor_if_each_of_them_begins_with_a_large_batch() {
     assert_in_time(250_000, 30, 20.0, 2);
+}
+
+#[test]
+fn nor_if_the_first_batch_to_come_could_fill_the_channel_alone() {
+    let (mut mesh, sources) = (channel(250_000, 30), Vec::from_iter(2..=31));
+    offer_and_watch(&mut mesh, &sources, 300.0, 45.0, |mesh, accepted| {
+        let waited_s = longest_on_one_disk_s(mesh, 31, accepted);
+        assert!(waited_s < 30.0, "a reading has been on one disk for {waited_s} s");
+    });
+}
+
+/// An open bug. The first of a few is given all that it asks for, and the others may each accept 4 KiB unasked.
+#[test]
+#[should_panic(expected = "on one disk")]
+fn nor_if_that_happens_among_five_on_a_slow_channel() {
+    let mut mesh = channel(50_000, 5);
+    offer_and_watch(&mut mesh, &[2, 3, 4, 5, 6], 300.0, 45.0, |mesh, accepted| {
+        assert!(longest_on_one_disk_s(mesh, 6, accepted) < 30.0, "a reading is on one disk for too long");
+    });
+}
+
+#[test]
+fn a_batch_is_accepted_though_the_neighbour_never_says_whether_it_has_the_air() {
+    let mut mesh = channel(250_000, 30);
+    mesh.cut(1, 2);
+    let reading = Submission { envelope: envelope(1, Class::Reading, None), body: READING.to_vec() };
+    let began_s = mesh.mesh().now_s();
+    let Reply::Submitted(results) = mesh.call(2, Request::Submit(vec![reading; 100])) else { panic!() };
+    assert!(results.iter().all(Result::is_ok) && mesh.mesh().now_s() < began_s + 3.0);
 }
 
 #[test]
