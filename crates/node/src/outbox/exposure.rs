@@ -127,7 +127,7 @@ impl Exposures {
         }
         let now = io.now();
         let oldest = io.flows.get(&id).and_then(|flow| flow.among(&self.flows[&id].waiting).next());
-        let is_late = oldest.is_some_and(|held| io.clock.least_age(held.stamp) >= LATE_AFTER);
+        let is_late = oldest.is_some_and(|held| io.clock.least_age(held.stamp) >= MIRROR_AFTER);
         // Rounds take a minute or more to give up a neighbour that has gone.
         let has_gone = |one: &Neighbour| {
             let is_silent = now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER);
