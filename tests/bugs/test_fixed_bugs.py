@@ -49,3 +49,9 @@ def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
     with (tmp_path / "record/events.csv").open() as file:
         events = [row["event"] for row in csv.DictReader(file)]
     assert (events.count("accepted"), events.count("delivered")) == (5, 5)
+
+
+@pytest.mark.parametrize("seed", [5000002579, 5000900144, 5000901135, 5010000594])
+def test_a_mesh_at_one_percent_drains_under_rounds(seed):
+    done = play(BINARY, "sim", "--replay", seed, "--engine", "rounds")
+    assert done.returncode == 0, done.stdout + done.stderr
