@@ -61,7 +61,31 @@ pub(super) fn origin_of(envelope: &Envelope) -> Origin {
 }
 
 impl Source<'_> {
-    pub(super) fn accept_batch(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
+    pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
+        let batch = self.outbox.reserving.hold(request, batch, &mut self.outbox.exposures, &mut self.io)?;
+        self.accept_batch(request, batch)
+    }
+
+    pub fn hear_reserved(&mut self, from: NodeId, bytes: u32, good_for_ms: u16) {
+        if self.outbox.reserving.hear_answer(from, bytes, good_for_ms, self.io.now()) {
+            self.accept_held_batches(1);
+        }
+    }
+
+    pub(super) fn give_up_reservation(&mut self) {
+        self.outbox.reserving.give_up(&self.io);
+        self.accept_held_batches(usize::MAX);
+    }
+
+    /// The first `count` wait no longer. Those behind them may need a reservation of their own.
+    fn accept_held_batches(&mut self, count: usize) {
+        for (place, (request, batch)) in self.outbox.reserving.release().into_iter().enumerate() {
+            let reply = if place < count { self.accept_batch(request, batch) } else { self.submit(request, batch) };
+            reply.into_iter().for_each(|reply| self.io.out.reply(request, reply));
+        }
+    }
+
+    fn accept_batch(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
         self.outbox.listed_in_batch = Some(Default::default());
         let mut refused = Refused::default();
         let mut written: Vec<(FlowId, Ranges)> = Vec::new();

@@ -6,13 +6,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embermesh_api::{Refusal, Reply, RequestId, Submission};
+use embermesh_api::{Refusal, RequestId, Submission};
 use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 use embermesh_link::Lane;
 use embermesh_wire::{Record, Reservation};
 
-use super::exposure::{LEAST_WAITING_BYTES, takers};
-use super::{Source, posts};
+use super::exposure::{Exposures, LEAST_WAITING_BYTES, takers};
+use super::posts;
+use crate::io::Io;
 use crate::neighbour::Neighbour;
 
 /// A source with no more neighbours than this makes no reservations.
@@ -89,115 +90,113 @@ impl Reserving {
         let (plain, packed) = self.packing;
         ((len + HEAD_BYTES) * packed.max(1)).div_ceil(plain.max(1))
     }
-}
 
-impl Source<'_> {
-    pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
+    /// Keeps a batch that must wait for an answer, and returns any other.
+    pub fn hold(
+        &mut self,
+        request: RequestId,
+        batch: Vec<Submission>,
+        exposures: &mut Exposures,
+        io: &mut Io,
+    ) -> Option<Vec<Submission>> {
         let is_of_readings = batch.iter().all(|one| one.envelope.class == Class::Reading);
-        if is_of_readings && (self.outbox.reserving.asked.is_some() || self.reserve_for(&batch).is_some()) {
-            self.outbox.reserving.batches.push((request, batch));
+        if is_of_readings && (self.asked.is_some() || self.reserve_for(&batch, exposures, io).is_some()) {
+            self.batches.push((request, batch));
             return None;
         }
-        self.accept_batch(request, batch)
+        Some(batch)
+    }
+
+    /// Ends the wait for an answer, and returns the batches that were held, in order.
+    pub fn release(&mut self) -> Vec<(RequestId, Vec<Submission>)> {
+        self.asked = None;
+        std::mem::take(&mut self.batches)
     }
 
     /// Asks for the air that a batch needs, unless it needs no reservation or would be refused anyway.
-    fn reserve_for(&mut self, batch: &[Submission]) -> Option<()> {
-        let (now, reserving) = (self.io.now(), &self.outbox.reserving);
-        let bytes: u64 = batch.iter().map(|one| reserving.air_bytes(one.body.len() as u64)).sum();
-        let (is_short, waiting) = (now < reserving.short_until, self.outbox.exposures.waiting(&self.io));
+    fn reserve_for(&mut self, batch: &[Submission], exposures: &mut Exposures, io: &mut Io) -> Option<()> {
+        let now = io.now();
+        let bytes: u64 = batch.iter().map(|one| self.air_bytes(one.body.len() as u64)).sum();
+        let (is_short, waiting) = (now < self.short_until, exposures.waiting(io));
         let needed = bytes + u64::from(waiting.waiting_bytes);
-        let is_answered = now < reserving.good_until && reserving.was_cut;
-        if is_answered || reserving.covers(bytes, now) || !is_short && needed <= LEAST_WAITING_BYTES {
+        let is_answered = now < self.good_until && self.was_cut;
+        if is_answered || self.covers(bytes, now) || !is_short && needed <= LEAST_WAITING_BYTES {
             return None;
         }
-        let destination = posts::resolve(batch.first()?.envelope.to, Class::Reading, &self.io).ok()?;
-        let id = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
-        let arbiter = self.arbiter_for(id).filter(|one| is_short || needed > one.bytes_in(UNRESERVED_AIRTIME))?;
+        let destination = posts::resolve(batch.first()?.envelope.to, Class::Reading, io).ok()?;
+        let id = FlowId { destination, source: io.me, class: Class::Reading, epoch: io.epoch };
+        let arbiter = Self::arbiter_for(id, io).filter(|one| is_short || needed > one.bytes_in(UNRESERVED_AIRTIME))?;
         let arbiter = arbiter.node;
-        let is_same = reserving.arbiter == Some(arbiter);
-        if is_same && now < reserving.spared_until || self.outbox.exposures.check_air(id, &self.io).is_err() {
+        let is_same = self.arbiter == Some(arbiter);
+        if is_same && now < self.spared_until || exposures.check_air(id, io).is_err() {
             return None;
         }
         if !is_same {
-            self.cancel_reservation();
-            self.outbox.reserving.spared_until = now;
+            self.cancel(io);
+            self.spared_until = now;
         }
         // A batch that comes one by one then waits only once or twice.
         let growth = if Duration::from_millis(waiting.oldest_ms.into()) < BURST { BURST_GROWTH } else { 1 };
         let more_bytes = if is_short { bytes } else { bytes.max(growth * u64::from(waiting.waiting_bytes)) };
         let more_bytes = u32::try_from(more_bytes).unwrap_or(u32::MAX);
-        self.io.mesh.tell(arbiter, Lane::Urgent, Record::Reserve(Reservation { more_bytes, ..waiting }));
-        let reserving = &mut self.outbox.reserving;
-        (reserving.arbiter, reserving.asked, reserving.is_open) =
-            (Some(arbiter), Some((bytes, now + ANSWER_WITHIN)), true);
+        io.mesh.tell(arbiter, Lane::Urgent, Record::Reserve(Reservation { more_bytes, ..waiting }));
+        (self.arbiter, self.asked, self.is_open) = (Some(arbiter), Some((bytes, now + ANSWER_WITHIN)), true);
         Some(())
     }
 
     /// On a modem an answer takes seconds, and under a duty cycle the source's own allowance is the limit. Among few, its own
     /// measures do nearly as well, and a lost answer would only keep readings waiting.
-    fn arbiter_for(&self, id: FlowId) -> Option<&Neighbour> {
-        let via = self.io.mesh.router().route_of(id).map(|hop| hop.via);
-        let taker = takers(id, &self.io).min_by_key(|one| one.cost.max(1).ilog2())?;
+    fn arbiter_for<'a>(id: FlowId, io: &'a Io) -> Option<&'a Neighbour> {
+        let via = io.mesh.router().route_of(id).map(|hop| hop.via);
+        let taker = takers(id, io).min_by_key(|one| one.cost.max(1).ilog2())?;
         // Only the next hop knows of the other sources, even if it has just refused something.
-        let best = self.io.mesh.neighbours().find(|one| Some(one.node) == via).unwrap_or(taker);
-        let is_among_many = best.crowd > 0 || self.io.mesh.neighbours().nth(FEW).is_some();
-        (is_among_many && !self.io.mesh.talk.is_on_a_modem(best.node) && best.ration.is_none()).then_some(best)
+        let best = io.mesh.neighbours().find(|one| Some(one.node) == via).unwrap_or(taker);
+        let is_among_many = best.crowd > 0 || io.mesh.neighbours().nth(FEW).is_some();
+        (is_among_many && !io.mesh.talk.is_on_a_modem(best.node) && best.ration.is_none()).then_some(best)
     }
 
-    pub fn hear_reserved(&mut self, from: NodeId, bytes: u32, good_for_ms: u16) {
-        let (now, reserving) = (self.io.now(), &mut self.outbox.reserving);
-        if reserving.arbiter != Some(from) {
-            return;
+    /// Returns whether a batch was waiting for this answer.
+    pub fn hear_answer(&mut self, from: NodeId, bytes: u32, good_for_ms: u16, now: Instant) -> bool {
+        if self.arbiter != Some(from) {
+            return false;
         }
-        (reserving.answerer, reserving.spared_until) = (Some(from), now);
-        if let Some((needed, _)) = reserving.asked {
+        (self.answerer, self.spared_until) = (Some(from), now);
+        if let Some((needed, _)) = self.asked {
             let good_for = Duration::from_millis(good_for_ms.into()).clamp(*GOOD_FOR.start(), *GOOD_FOR.end());
-            (reserving.left_bytes, reserving.good_until) = (bytes.into(), now + good_for);
-            reserving.was_cut = u64::from(bytes) < needed;
-            if reserving.was_cut {
-                reserving.short_until = now + good_for + SHORT_FOR;
+            (self.left_bytes, self.good_until) = (bytes.into(), now + good_for);
+            self.was_cut = u64::from(bytes) < needed;
+            if self.was_cut {
+                self.short_until = now + good_for + SHORT_FOR;
             }
-            self.accept_waiting_batches(1);
         }
+        self.asked.is_some()
     }
 
-    pub(super) fn give_up_reservation(&mut self) {
-        let (now, reserving) = (self.io.now(), &mut self.outbox.reserving);
-        (reserving.good_until, reserving.was_cut) = (now + *GOOD_FOR.start(), true);
-        if reserving.answerer != reserving.arbiter {
-            reserving.spared_until = now + SILENT_ONE_SPARED_FOR;
-        } else if now < reserving.short_until
-            || self.io.mesh.neighbours().any(|one| Some(one.node) == reserving.arbiter && one.contenders > 0)
+    /// No answer has come in time.
+    pub fn give_up(&mut self, io: &Io) {
+        let now = io.now();
+        (self.good_until, self.was_cut) = (now + *GOOD_FOR.start(), true);
+        if self.answerer != self.arbiter {
+            self.spared_until = now + SILENT_ONE_SPARED_FOR;
+        } else if now < self.short_until
+            || io.mesh.neighbours().any(|one| Some(one.node) == self.arbiter && one.contenders > 0)
         {
             // On a full channel, silence is a denial.
-            reserving.short_until = now + SHORT_FOR;
-        }
-        self.accept_waiting_batches(usize::MAX);
-    }
-
-    /// The first `count` wait no longer. Those behind them may need a reservation of their own.
-    fn accept_waiting_batches(&mut self, count: usize) {
-        self.outbox.reserving.asked = None;
-        for (place, (request, batch)) in std::mem::take(&mut self.outbox.reserving.batches).into_iter().enumerate() {
-            let reply = if place < count { self.accept_batch(request, batch) } else { self.submit(request, batch) };
-            reply.into_iter().for_each(|reply| self.io.out.reply(request, reply));
+            self.short_until = now + SHORT_FOR;
         }
     }
 
     /// What was reserved and not needed, or has gone another way, is free for others again.
-    pub(super) fn review_reservation(&mut self) {
-        let Reserving { is_open, asked, .. } = self.outbox.reserving;
-        if is_open && asked.is_none() && self.outbox.exposures.waiting(&self.io).waiting_bytes == 0 {
-            self.cancel_reservation();
+    pub fn review(&mut self, exposures: &Exposures, io: &mut Io) {
+        if self.is_open && self.asked.is_none() && exposures.waiting(io).waiting_bytes == 0 {
+            self.cancel(io);
         }
     }
 
-    fn cancel_reservation(&mut self) {
-        let reserving = &mut self.outbox.reserving;
-        reserving.left_bytes = 0;
-        if let Some(arbiter) = reserving.arbiter.filter(|_| std::mem::take(&mut reserving.is_open)) {
-            self.io.mesh.tell(arbiter, Lane::Urgent, Record::Reserve(Reservation::default()));
+    fn cancel(&mut self, io: &mut Io) {
+        self.left_bytes = 0;
+        if let Some(arbiter) = self.arbiter.filter(|_| std::mem::take(&mut self.is_open)) {
+            io.mesh.tell(arbiter, Lane::Urgent, Record::Reserve(Reservation::default()));
         }
     }
 }

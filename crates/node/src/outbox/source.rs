@@ -140,7 +140,7 @@ impl<'a> Source<'a> {
 
     pub fn review_exposure(&mut self, id: FlowId) {
         self.outbox.exposures.review_exposure(id, &self.io);
-        self.review_reservation();
+        self.outbox.reserving.review(&self.outbox.exposures, &mut self.io);
     }
 
     pub fn posts(&self) -> Result<Posts, Refusal> {
