@@ -1,0 +1,28 @@
+# Rounds against the cases that contention had met
+
+Rounds can be the default only once they pass what the old engine passes. Every scripted mesh, the fixed ranges of the fault search, the meshes of
+`tests/bugs/test_meshes.py` and the tests of real processes on modems were played with `EMBERMESH_ENGINE=rounds`. At 313f14ce, 20 scripted meshes and 8 of those meshes failed.
+This file has the causes that belong to no one part of rounds. Each was found by tracing one case, and each row gives that case alone.
+
+| cause | the principle that it broke | case | before | after |
+| --- | --- | --- | --- | --- |
+| A faint or deaf modem kept its meeting beside a sound radio. | The choice among radios needs each engine to say when it toils, and then to stay away. | three tests in `radios.rs` | all fail | all pass, and so does the open bug of a faint modem beside a satellite, on 256 seeds |
+| Two calls crossed. Each answer then acknowledged the frame before, whose flight had just been given up, so no byte was ever freed. | An acknowledgement is true however late it is. | `a_faint_radio_makes_nothing_late_beside_a_sound_one` | a meeting sends four frames for ever | it drains |
+| An unsigned receipt ended at a source's mirror, and a copy beyond that came back every few minutes. | Whoever hands a message back may have had it from anybody. | seed 10500000007 | never drains | passes |
+| A node at 1% spent all that it earned on knocks, and could never pay for the join that each began. | Begin nothing that you cannot finish. | case 5000400683 | never delivered, at 2 timings of 2 | delivered at 4 of 4, and one has not drained |
+| Two hidden posts answered a beacon within the same four slots, three times running. | A hub cannot count its rivals. | case 12100000046 | a late second copy at 3 timings of 20 | none |
+| A child of two parents, or a parent beside another cell, passed 90%. | Only a node knows all that it hears. | the fixed ranges | 10 seeds saturate a radio, with a count that allows for nothing unheard | none of those, once it allows for one lost frame |
+| A source with the savings of a first start at 10%, which are 12 s, counted as too poor for a mirror. | Poverty is a sum of airtime, not a share of the cap. | case 5000020230 | a loss at 2 timings of 20 | none |
+| A node asked a new neighbour for the route to that neighbour, and then lacked the airtime for its task. | Do not ask for what is on its way. | case 5271000394 | a loss at 2 timings of 20 | none |
+| A parent that had given up a child invited it again. The child went on with the old meeting, since the disowning came in a call of its own. | Evidence adds up across calls. | case 5000102142 | a loss at 2 timings of 20 | 1 |
+| **Another network's packet parsed as a frame, and its hold kept the channel shut for good.** | What nobody can check must not be believed for ever. Contention had this rule, and both engines now share it. | seed 10950000135 | nothing crosses | passes |
+| A child waited for its parent's announced wait, which grew as fast as time passed. | Every wait has a bound. | seed 10000000212 | a truck is silent for three hours | passes |
+
+## What failed
+
+- **Holding checkups back on a relay that is short of airtime.** They take a quarter of node 2's airtime in case 5000400683. A checkup is replaced only every
+  20 minutes, so a shorter hold saves nothing, and a longer one would show sound nodes as silent at the post. It was not landed.
+- **Counting every failure toward toil.** On a full road of 3 kbit/s, collisions then moved meetings to a satellite that was deaf, 37 times in a run. Toil now counts only on a calm channel.
+- **The first guess at the endless meeting** was that the two ends disagreed on a number, since the parent answered each frame and the child ignored it. The sizes of
+  the turns showed otherwise: each was the one that the frame before had asked for.
+- **Allowing for a second unheard frame while joins are heard.** It was meant for cold starts that saturate a radio with collisions (seed 13400000006, and `light.py` 391), and mended neither.
