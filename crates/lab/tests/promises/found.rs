@@ -222,7 +222,7 @@ cases! {
     a_task_that_may_be_stale_is_not_counted_as_behind_a_gap: [450_000_055],
     a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
     summaries_leave_a_relay_airtime_for_its_reading: [5_000_400_683],
-    a_groups_file_arrives_at_a_duty_cycle_of_one_percent: [7_500_002_410],
+    a_groups_file_arrives_at_a_duty_cycle_of_one_percent: [7_500_002_410, 7_500_002_411],
     a_late_answer_does_not_let_a_wrong_clock_decide_between_edits: [9_000_040_812, 9_000_040_917],
     a_post_is_not_passed_over_for_an_ask_that_never_left: [9_000_041_057],
     large_layers_cross_a_row_of_small_stores_in_time: [10_000_000_111, 9_000_042_531],

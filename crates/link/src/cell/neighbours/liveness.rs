@@ -26,6 +26,8 @@ const LEAST_CARRIERS_SILENCE: Duration = Duration::from_secs(3);
 const TRIES: u8 = 9;
 /// Fewer will do if one end can move, if the peer has a crowd, which would have made it call, or if a frame takes this long to earn.
 const FEW_TRIES: u8 = 4;
+const LOSSY: f32 = 0.2;
+const PARKED_AFTER: Duration = Duration::from_secs(180);
 const DEAR_FRAME: Duration = Duration::from_secs(15);
 /// A joiner tries another neighbour after so many.
 const IGNORED_KNOCKS: u8 = 5;
@@ -153,6 +155,9 @@ impl Cell {
         let (frame, neighbour) = (self.station.timing.frame(), self.neighbours.all.get(&node));
         let can_move = self.station.role.is_carrier() || neighbour.is_some_and(|it| it.role.is_carrier());
         let terms = self.children.get(&node).map(|child| child.terms()).unwrap_or_default();
+        // Under a duty cycle a new meeting is dear, so a carrier that has stayed for long is taken to be parked.
+        let has_stayed = self.meetings.get(&node).is_some_and(|met| met.opened_at + PARKED_AFTER < self.station.now);
+        let can_move = can_move && !(has_stayed && self.spec.duty_cycle < 1.0);
         // A peer may be waiting out the rounds of cells that this node cannot hear.
         let least = if can_move { LEAST_SILENCE } else { 3 * ROUND };
         // A peer under the same duty cycle may be saving up for its answer.
@@ -164,8 +169,10 @@ impl Cell {
             // It has let its summonses go unanswered too.
             return Patience { tries: FEW_TRIES, silence: silence.max(excused + LEAST_SILENCE) };
         }
+        // On such a link a few tries in a row fail by chance, and a new meeting is dearer than further ones.
+        let is_lossy = neighbour.is_some_and(|it| it.reception.loss() > LOSSY);
         Patience {
-            tries: if can_move || terms.books || self.channel.time_to_earn(frame) > DEAR_FRAME {
+            tries: if can_move || terms.books || self.channel.time_to_earn(frame) > DEAR_FRAME && !is_lossy {
                 FEW_TRIES
             } else {
                 TRIES
