@@ -23,12 +23,14 @@ pub struct Books {
     /// The task that the application has been given, and has yet to finish.
     pub running: Option<MessageId>,
     pub running_errand: Option<SpentErrand>,
+    /// The application has yet to be told that these will never run.
+    pub skipped: Vec<(FlowId, Ranges)>,
     /// The nearest post that a parent last told of.
     pub post: Option<NodeId>,
     /// The steady time at which they were written.
     pub saved_at: u64,
 }
-wire_struct!(Books { flows, ledgers, issuers, errands, horizon, running, running_errand, post, saved_at });
+wire_struct!(Books { flows, ledgers, issuers, errands, horizon, running, running_errand, skipped, post, saved_at });
 
 /// The reports that a leaf gives, in the order in which one message can have them.
 pub const OUTCOMES: [Outcome; 4] = [Outcome::Overdue, Outcome::InDoubt, Outcome::Expired, Outcome::Delivered];
@@ -144,7 +146,7 @@ wire_struct!(SpentErrand { name, ends_at });
 impl Books {
     /// For flash that holds none. It may have been erased, unless it is marked as new.
     pub fn blank(now: Stamp, is_new: bool) -> Self {
-        let (flows, ledgers, issuers, errands, running, running_errand, post) = Default::default();
+        let (flows, ledgers, issuers, errands, running, running_errand, skipped, post) = Default::default();
         Self {
             flows,
             ledgers,
@@ -153,6 +155,7 @@ impl Books {
             horizon: (!is_new).then_some(now),
             running,
             running_errand,
+            skipped,
             post,
             saved_at: now.at,
         }

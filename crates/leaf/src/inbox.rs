@@ -23,7 +23,7 @@ use crate::turns::{Task, Turn, Word, is_repeat, may_have_run};
 /// The memory of the tasks that wait, and about what each takes beside its body and its list.
 const WAITING_BYTES: usize = 3000;
 const TASK_BYTES: usize = 200;
-const MOST_SKIPS_UNREAD: usize = 8;
+const MOST_SKIPS_UNREAD: usize = 4;
 const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(20, 640);
 /// A task that has waited so long has its issuer told what for.
 const NAMED_AFTER: Duration = Duration::from_secs(8);
@@ -50,7 +50,6 @@ struct Asking {
 pub struct Inbox {
     /// Each flow's are in order.
     waiting: Vec<Task>,
-    skipped: Vec<(FlowId, Ranges)>,
     /// The task that was running at the last reset, and whether the application has been told.
     interrupted: Option<(MessageId, bool)>,
     asking: Option<Asking>,
@@ -152,9 +151,10 @@ impl Inbox {
             None => self.interrupted = None,
         }
         let next = self.review(store, outbox);
-        if let Some((flow, tasks)) = self.skipped.first_mut() {
+        if let Some((flow, tasks)) = store.books.skipped.first_mut() {
             let (flow, range) = (*flow, tasks.split_lowest(1).iter().next());
-            self.skipped.retain(|(_, tasks)| !tasks.is_empty());
+            store.books.skipped.retain(|(_, tasks)| !tasks.is_empty());
+            store.save_later();
             return range.map(|range| Event::Skipped {
                 first: MessageId { flow, seq: range.start },
                 count: range.end - range.start,
@@ -235,10 +235,13 @@ impl Inbox {
         store.amend(|books, now| {
             let tally = &mut books.ledger_mut(flow, now).tally;
             if is_in_doubt { &mut tally.in_doubt } else { &mut tally.expired }.add(tasks);
+            match books.skipped.last_mut().filter(|(last, _)| *last == flow) {
+                Some((_, unread)) => unread.add(tasks),
+                None => books.skipped.push((flow, tasks.clone())),
+            }
+            books.skipped.drain(..books.skipped.len().saturating_sub(MOST_SKIPS_UNREAD));
         })?;
         self.waiting.retain(|task| task.id.flow != flow || !tasks.contains(task.id.seq));
-        self.skipped.drain(..self.skipped.len().saturating_sub(MOST_SKIPS_UNREAD - 1));
-        self.skipped.push((flow, tasks.clone()));
         self.news.flows.push(flow);
         Ok(())
     }

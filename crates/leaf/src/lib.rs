@@ -122,7 +122,7 @@ pub enum Event {
     /// A reset came while this task was running. Firmware that knows whether it ran may [finish](Leaf::finish) or
     /// [disclaim](Leaf::disclaim) it before it asks for the next event. Otherwise its issuer hears that it is in doubt.
     Interrupted { id: MessageId },
-    /// So many tasks in a row will never be given out.
+    /// So many tasks in a row will never be given out. A reset can bring this again.
     Skipped { first: MessageId, count: u64 },
     /// What has become of so many readings or alerts in a row. A reset can bring the last reports again.
     Report { first: MessageId, count: u64, outcome: Outcome },

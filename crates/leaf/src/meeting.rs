@@ -25,6 +25,8 @@ const MOST_POSTS: usize = 16;
 const ROUTE_AWAITED_FOR: Duration = Duration::from_secs(8);
 /// A run that seems to have been on its way for longer, beyond one period, shows that the two clocks have drifted apart.
 const FAIR_TRANSIT_MS: u64 = 3000;
+const STALE_AFTER: Duration = Duration::from_secs(3);
+const STALE_AFTER_FRAMES: u32 = 4;
 const HELLOS_APART: Duration = Duration::from_secs(600);
 
 pub struct Meeting {
@@ -226,12 +228,14 @@ impl Meeting {
         let lateness = self.hello.replace((hello.monotonic_ms, now)).map_or(now - self.opened_at, |(last_ms, at)| {
             (now - at).saturating_sub(Duration::from_millis(hello.monotonic_ms.saturating_sub(last_ms)))
         });
-        store.hear_time(
-            (self.parent.node, self.parent.role),
-            hello,
-            traits.timekeeping,
-            lateness + self.timing.longest_call(),
-        );
+        let delay = lateness + self.timing.longest_call();
+        if lateness > STALE_AFTER + self.timing.frame() * STALE_AFTER_FRAMES && !store.clock.report_time().is_confirmed
+        {
+            // Its date would be as far behind. A parent answers such a greeting with a new one.
+            self.greet_again();
+        } else {
+            store.hear_time((self.parent.node, self.parent.role), hello, traits.timekeeping, delay);
+        }
         let routes = &hello.card.profile.prospects;
         let posts = Vec::from_iter(routes.iter().take(MOST_POSTS).map(|&(post, _)| post));
         if posts != self.posts {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use embermesh_api::{Group, Outcome};
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::check::Promise;
+use embermesh_lab::explore::Case;
 use embermesh_lab::sim::Mesh;
 use embermesh_lab::{Record, Script, Summary};
 use embermesh_node::{Engine, Tuning};
@@ -203,4 +204,12 @@ fn a_leaf_confirms_the_clock_of_a_post_that_has_no_other_neighbour() {
     mesh.connect(1, 2);
     mesh.run_for(120.0);
     assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
+}
+
+#[test]
+fn a_skip_outlasts_a_reset_and_a_stale_hello_gives_no_date() {
+    for name in ["20000000978", "20000002026"] {
+        let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();
+        assert_eq!(Case::from_script(&script, rounds().tuning).unwrap().symptoms(), [], "case {name}");
+    }
 }
