@@ -197,6 +197,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Rounds on modems](rounds-on-modems.md)
 - [Rounds in trees](rounds-in-trees.md)
+- [Rounds among carriers](rounds-among-carriers.md)
 - [Metered radios](metered-radios.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 

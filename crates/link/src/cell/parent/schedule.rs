@@ -293,6 +293,7 @@ pub fn rest(call: Duration, turns: &[(Size, bool)], gap: Duration, timing: &Timi
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
 
@@ -396,6 +397,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
         #[test]
         fn whoever_is_first_in_line_finds_room_beside_urgent_data(
             drawn in prop::collection::vec((any::<bool>(), 0..50u64, 1..400usize), 1..4),
