@@ -78,11 +78,6 @@ def test_a_seed_passes_under_rounds(seed):
     replay(seed, allowed("rounds.txt")[seed], EMBERMESH_ENGINE="rounds")
 
 
-@pytest.mark.parametrize("seed", allowed("logs.txt"))
-def test_a_seed_passes_with_logs(seed):
-    replay(seed, allowed("logs.txt")[seed], EMBERMESH_COPYING="logs")
-
-
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)
 def test_a_kept_case_passes_at_every_timing(case, tmp_path):
     for varied in at_timings(case, range(TIMINGS), tmp_path):

@@ -2,7 +2,7 @@
 //!
 //! [`Policy`], [`Tuning`] and [`Custody`] say what each gains, why it is off, and when to turn it on.
 
-use embermesh_node::{Copying, Custody, Engine, Policy, Tuning};
+use embermesh_node::{Custody, Engine, Policy, Tuning};
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "tuning")]
@@ -22,13 +22,10 @@ pub struct Args {
     /// How modems share a channel: contention (the default) or rounds
     #[arg(long, env = "EMBERMESH_ENGINE")]
     engine: Option<Engine>,
-    /// How copies cross gaps: offers (the default) or logs
-    #[arg(long, env = "EMBERMESH_COPYING")]
-    copying: Option<Copying>,
 }
 
 impl From<Args> for Tuning {
-    fn from(Args { policy, no_notices, custody, no_packing, engine, copying }: Args) -> Self {
+    fn from(Args { policy, no_notices, custody, no_packing, engine }: Args) -> Self {
         let default = Self::default();
         Self {
             policy: policy.unwrap_or(default.policy),
@@ -36,7 +33,6 @@ impl From<Args> for Tuning {
             packing: !no_packing,
             custody: custody.unwrap_or(default.custody),
             engine: engine.unwrap_or(default.engine),
-            copying: copying.unwrap_or(default.copying),
         }
     }
 }

@@ -16,7 +16,7 @@ use embermesh_store::Commit;
 use embermesh_vault::{Note, NoteSlot, Ticket, Vault};
 use embermesh_wire::{Query, Record, Traits};
 
-use crate::config::{Config, Copying, Tuning};
+use crate::config::{Config, Tuning};
 use crate::flow::{Flow, Flows, flows_to};
 use crate::handles::{InboxRoom, OutboxRoom};
 use crate::heard_alerts::HeardAlerts;
@@ -258,22 +258,9 @@ impl Common {
         self.flows.len() as u64 > empty_flows + self.vault.store().used_bytes() / 256
     }
 
-    pub fn keeps_logs(&self) -> bool {
-        self.tuning.copying == Copying::Logs && self.scheme.swaps_readings()
-    }
-
     pub fn traits(&self) -> Traits {
         let (timekeeping, saves_power) = (self.clock.timekeeping(), self.saves_power);
-        let (keeps_logs, island_size) = (self.keeps_logs(), 1 + self.router.island().take(126).count() as u8);
-        Traits {
-            timekeeping,
-            waits_long: true,
-            marks_paid_routes: true,
-            saves_power,
-            keeps_logs,
-            island_size,
-            ..Traits::default()
-        }
+        Traits { timekeeping, waits_long: true, marks_paid_routes: true, saves_power, ..Traits::default() }
     }
 }
 

@@ -46,7 +46,6 @@ pub struct Tuning {
     /// off because long or fading paths do worse. Turn them on where sensors are within a hop or two
     /// of a post. See journal/rounds-on-modems.md.
     pub engine: Engine,
-    pub copying: Copying,
 }
 
 impl Default for Tuning {
@@ -57,24 +56,9 @@ impl Default for Tuning {
             custody: Custody::default(),
             packing: true,
             engine: Engine::default(),
-            copying: Copying::default(),
         }
     }
 }
-
-/// How readings for posts, and whatever is urgent, are copied across gaps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Copying {
-    /// Holders offer copies, and halve a share with each.
-    #[default]
-    Offers,
-    /// Takers pull them as logs, and islands pool what they have. With carriers on modems, a quarter fewer tasks expire. It is
-    /// off because readings arrive later, and it takes three quarters more air. Turn it on to compare, or where only tasks matter. See
-    /// journal/logs-that-takers-pull.md.
-    Logs,
-}
-named!(Copying, "offers or logs", Offers = "offers", Logs = "logs");
 
 /// When a relay on a live path syncs what it forwards, and so takes custody of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

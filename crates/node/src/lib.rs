@@ -46,7 +46,7 @@ mod tap;
 #[cfg(test)]
 mod tests;
 
-pub use config::{Config, Copying, Custody, Tuning};
+pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};
 pub use embermesh_link::{Copies, Engine, RadioSpec, Tariff, Transmit, WAKE_EVERY};
 pub use embermesh_routing::Policy;

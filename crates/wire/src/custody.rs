@@ -47,13 +47,10 @@ pub enum Purpose {
     Mirror,
     /// No promise; it may be evicted.
     Copy,
-    /// The same, for pieces of a [log](crate::logs) that the taker has requested. No answer goes back.
-    Pull,
 }
-wire_enum!(Purpose { 0 => Forward, 1 => Lift, 2 => Move, 3 => Mirror, 4 => Copy, 5 => Pull });
+wire_enum!(Purpose { 0 => Forward, 1 => Lift, 2 => Move, 3 => Mirror, 4 => Copy });
 
 impl Purpose {
-    /// Of those that can be refused.
     pub const COUNT: usize = 5;
 
     pub fn moves_custody(self) -> bool {

@@ -31,10 +31,6 @@ pub struct Traits {
     pub saves_power: bool,
     /// What the sender's radio may not carry in this meeting, in either direction.
     pub bar: Bar,
-    /// The sender trades copies as [logs](crate::logs). Only a hello says so, in a second byte.
-    pub keeps_logs: bool,
-    /// How many sensors its island has, as far as it knows. That byte has room for 127.
-    pub island_size: u8,
 }
 
 impl Traits {
@@ -46,11 +42,6 @@ impl Traits {
             | (self.bar as u8) << 6
     }
 
-    pub fn end_hello(self, out: &mut Vec<u8>) {
-        out.push(self.to_byte());
-        out.extend(self.keeps_logs.then_some(1 | self.island_size.min(127) << 1));
-    }
-
     /// From what follows the record. A later release may add more, and those up to 0.4.0 send none.
     pub fn read(rest: &[u8]) -> Option<Self> {
         let bits = *rest.first()?;
@@ -60,16 +51,7 @@ impl Traits {
             _ => Timekeeping::WhileOn,
         };
         let [waits_long, marks_paid_routes, saves_power] = [3, 4, 5].map(|bit| bits >> bit & 1 != 0);
-        let (keeps_logs, island_size) = rest.get(1).map_or((false, 0), |bits| (bits & 1 != 0, bits >> 1));
-        Some(Self {
-            timekeeping,
-            waits_long,
-            marks_paid_routes,
-            saves_power,
-            bar: Bar::from_bits(bits >> 6),
-            keeps_logs,
-            island_size,
-        })
+        Some(Self { timekeeping, waits_long, marks_paid_routes, saves_power, bar: Bar::from_bits(bits >> 6) })
     }
 }
 

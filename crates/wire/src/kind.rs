@@ -22,7 +22,6 @@ impl RecordKind {
             Record::Answer(answer) => (None, Some(answer.terms.flow.class)),
             Record::Notice(notice) => (None, Some(notice.0.flow.class)),
             Record::Gossip(gossip) => (Some(gossip.variant()), None),
-            Record::Logs(talk) => (Some(talk.variant()), None),
             Record::Charter(talk) => (Some(talk.variant()), None),
             Record::Parts { talk, .. } => (Some(talk.variant()), None),
             Record::Parcel(parcel) => parcel.kind(),

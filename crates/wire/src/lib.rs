@@ -18,7 +18,6 @@ mod health;
 mod hello;
 mod kind;
 mod leaf;
-pub mod logs;
 #[cfg(feature = "std")]
 mod name;
 mod notice;

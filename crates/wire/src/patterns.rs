@@ -3,26 +3,20 @@
 //! Every run opens with its patterns. As a record goes onto a lane, each that the lane has already carried is replaced
 //! by the number of the slot in which the receiver keeps it, and the receiver puts it back. A lane delivers in order, so
 //! the two agree for as long as their meeting lasts. Nothing else ever sees a run without its patterns.
-//!
-//! A receiver that has a pattern from elsewhere can *promise* it by name. The sender then fills a slot with that name alone.
 
-use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire};
 use embermesh_hop::lane::MAX_RECORD_BYTES;
 
-use crate::logs::PatternName;
+use crate::Record;
 use crate::parcel::Contents;
 use crate::run::{PATTERN, encode_pattern, take_pattern};
-use crate::{Pattern, Record};
 
 /// A slot follows, and then the pattern that is to be kept there.
 const KEEP: u8 = PATTERN + 1;
 /// A slot follows.
 const KEPT: u8 = PATTERN + 2;
-/// A slot follows, and then the name of the promised pattern that is to be kept there.
-const KEEP_PROMISED: u8 = PATTERN + 3;
 /// A flow's fresh readings and its backlog take turns, and may have different patterns.
 const SLOTS_A_FLOW: usize = 2;
 
@@ -31,17 +25,11 @@ fn slots_of(role: Role) -> usize {
     if role == Role::Sensor { 192 } else { 4096 }
 }
 
-/// How many patterns it may promise there. They are shared with whatever else keeps them.
-fn promises_of(role: Role) -> usize {
-    2 * slots_of(role)
-}
-
 /// What a neighbour has in its slots.
 #[derive(Debug, Default)]
 pub struct PatternsSent {
     slots: Vec<Sent>,
     uses: u32,
-    promised: BTreeSet<PatternName>,
 }
 
 #[derive(Debug)]
@@ -53,22 +41,12 @@ struct Sent {
 }
 
 impl PatternsSent {
-    /// The receiver has promised the pattern of this name.
-    pub fn learn(&mut self, receiver: Role, name: PatternName) {
-        if self.promised.len() < promises_of(receiver) {
-            self.promised.insert(name);
-        }
-    }
-
     /// Rewrites the record that `out` has from `start`, if it has patterns. It must then be sent on this lane.
     pub fn abridge(&mut self, receiver: Role, out: &mut Vec<u8>, start: usize) {
         let abridged = rewrite_runs(&out[start..], |flow, run, out| {
             while let Some(pattern) = take_pattern(run)? {
                 match self.slot_for(flow, pattern, slots_of(receiver)) {
                     (slot, true) => (KEPT, slot).encode(out),
-                    (slot, false) if self.promised.contains(&name_of(pattern)) => {
-                        ((KEEP_PROMISED, slot), name_of(pattern)).encode(out);
-                    }
                     (slot, false) => {
                         (KEEP, slot).encode(out);
                         encode_pattern(pattern, out);
@@ -106,34 +84,20 @@ impl PatternsSent {
 
 /// The slots that a node keeps for one lane of one neighbour.
 #[derive(Debug, Default)]
-pub struct PatternsHeard {
-    slots: Vec<Pattern>,
-    promised: BTreeMap<PatternName, Pattern>,
-}
+pub struct PatternsHeard(Vec<Box<[u8]>>);
 
 impl PatternsHeard {
-    /// Keeps a pattern for the rest of the meeting. Returns its name, if the sender has yet to be told that.
-    pub fn promise(&mut self, me: Role, pattern: &Pattern) -> Option<PatternName> {
-        let name = name_of(pattern);
-        let is_new = self.promised.len() < promises_of(me) && !self.promised.contains_key(&name);
-        is_new.then(|| self.promised.insert(name, pattern.clone())).map(|_| name)
-    }
-
     /// The record with its patterns in place, or `None` if it has none.
     pub fn restore(&mut self, me: Role, record: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
         let mut pattern_bytes = 0;
         rewrite_runs(record, |_, run, out| {
-            while let [mark @ (KEEP | KEPT | KEEP_PROMISED), ..] = *run.rest() {
+            while let [mark @ (KEEP | KEPT), ..] = *run.rest() {
                 let (_, slot): (u8, usize) = run.get()?;
-                if mark != KEPT && slot < slots_of(me) {
-                    let pattern = match mark {
-                        KEEP => take_pattern(run)?.map(Pattern::from),
-                        _ => self.promised.get(&run.get::<PatternName>()?).cloned(),
-                    };
-                    self.slots.resize(self.slots.len().max(slot + 1), Pattern::default());
-                    self.slots[slot] = pattern.ok_or(Malformed("a slot is given no pattern"))?;
+                if mark == KEEP && slot < slots_of(me) {
+                    self.0.resize(self.0.len().max(slot + 1), Box::default());
+                    self.0[slot] = take_pattern(run)?.ok_or(Malformed("a slot is given no pattern"))?.into();
                 }
-                let pattern = self.slots.get(slot).ok_or(Malformed("a run names a pattern that was never sent"))?;
+                let pattern = self.0.get(slot).ok_or(Malformed("a run names a pattern that was never sent"))?;
                 pattern_bytes += pattern.len();
                 if pattern_bytes > MAX_RECORD_BYTES {
                     return Err(Malformed("a record is too large with its patterns"));
@@ -183,10 +147,6 @@ fn rewrite_runs(
         },
         _ => Ok(None),
     }
-}
-
-fn name_of(pattern: &[u8]) -> PatternName {
-    (hash_of(pattern) as u32).to_le_bytes()
 }
 
 fn hash_of(bytes: &[u8]) -> u64 {

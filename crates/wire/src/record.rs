@@ -7,7 +7,6 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Variant, wire_
 use embermesh_routing::Gossip;
 use embermesh_trust::{Decree, Generations, RevocationPage};
 
-use crate::logs::LogTalk;
 use crate::object::{CharterTalk, KeepingTalk, PartTalk, ShortName, Symbols};
 use crate::parcel::Parcel;
 use crate::{
@@ -101,8 +100,6 @@ pub enum Record {
         device: NodeId,
         hops: u8,
     },
-    /// Only to a neighbour whose hello says that it keeps logs.
-    Logs(LogTalk),
     Charter(CharterTalk),
     Parts {
         object: ShortName,
@@ -138,7 +135,6 @@ wire_enum!(Record {
     152 => Page { page, revoked },
     153 => TurnedAway { flow, pieces },
     160 => PatientRun { header, patience },
-    170 => Logs(talk),
     178 => Reserve(reservation),
     179 => Reserved { bytes, good_for_ms },
     210 => Charter(talk),
@@ -199,7 +195,6 @@ impl Record {
             Self::Offer(Offer { pieces, .. }) | Self::Query(Query { pieces, .. }) | Self::GoAhead { pieces, .. } => {
                 pieces.iter().len()
             }
-            Self::Logs(talk) if !talk.is_within_bounds() => usize::MAX,
             _ => 0,
         };
         let fits = ranges <= MOST_RANGES && encoded_bytes <= LONGEST_RECORD_BYTES;

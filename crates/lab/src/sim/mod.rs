@@ -26,7 +26,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::NodeId;
-use embermesh_node::{Copying, Tariff, Tuning};
+use embermesh_node::{Tariff, Tuning};
 
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
@@ -63,16 +63,10 @@ pub struct Options {
     pub demands_second_disks: bool,
 }
 
-/// So that any scripted mesh can be played with `EMBERMESH_COPYING=logs`.
-fn copying_in_environment() -> Copying {
-    let named = std::env::var("EMBERMESH_COPYING").ok();
-    named.map_or_else(Copying::default, |name| name.parse().expect("EMBERMESH_COPYING is offers or logs"))
-}
-
 impl Default for Options {
     fn default() -> Self {
         Self {
-            tuning: Tuning { copying: copying_in_environment(), ..Tuning::default() },
+            tuning: Tuning::default(),
             commit_time: Duration::from_millis(1),
             call_time: Duration::from_micros(100),
             counts_kinds: false,

@@ -26,7 +26,6 @@ mod holdups;
 mod keys;
 mod leaves;
 mod live_paths;
-mod logs;
 mod lora;
 mod lost_disks;
 mod lost_reports;

@@ -14,14 +14,10 @@ const NEAR: u32 = 5;
 const CHAIN: [u32; 4] = [6, 7, 8, 9];
 
 fn ground() -> Harness {
-    ground_with(Options::default())
-}
-
-fn ground_with(options: Options) -> Harness {
     let mut workload = Harness::workload(&[Post, Drone, Drone, Sensor, Sensor, Sensor, Sensor, Sensor, Sensor]);
     workload.radios =
         vec![Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal("field", 50_000, 20.0, 240) }];
-    let mut mesh = Harness::of(workload, options);
+    let mut mesh = Harness::of(workload, Options::default());
     mesh.connect(POST, CHAIN[0]);
     CHAIN.windows(2).for_each(|pair| mesh.connect(pair[0], pair[1]));
     mesh.run_for(120.0);
@@ -30,10 +26,7 @@ fn ground_with(options: Options) -> Harness {
 
 /// It has come straight from the post.
 fn drone_with_a_load(count: usize) -> (Harness, Vec<MessageId>) {
-    load_drone(ground(), count)
-}
-
-fn load_drone(mut mesh: Harness, count: usize) -> (Harness, Vec<MessageId>) {
+    let mut mesh = ground();
     mesh.meet(DRONE, POST, 20.0);
     let load = mesh.readings(FAR, POST, count);
     mesh.meet(DRONE, FAR, 120.0);
@@ -54,20 +47,10 @@ fn a_heavy_load_is_not_strewn_along_a_brief_route_and_takes_one_that_lasts() {
 
 #[test]
 fn a_ferry_that_has_only_brief_routes_uses_them() {
-    ferry_uses_a_brief_route(ground());
-}
-
-#[test]
-#[should_panic(expected = "the brief route is hardly used")]
-fn so_does_a_ferry_with_logs() {
-    ferry_uses_a_brief_route(ground_with(logs::options()));
-}
-
-fn ferry_uses_a_brief_route(mesh: Harness) {
-    let (mut mesh, _) = load_drone(mesh, 300);
+    let (mut mesh, _) = drone_with_a_load(300);
     mesh.run_for(1800.0);
     mesh.meet(DRONE, CHAIN[3], 40.0);
-    assert!(mesh.delivered(POST).len() > 20, "the brief route is hardly used");
+    assert!(mesh.delivered(POST).len() > 20);
 }
 
 #[test]
@@ -79,23 +62,13 @@ fn a_light_load_takes_a_brief_route() {
 
 #[test]
 fn a_loaded_carrier_with_a_slow_route_leaves_nothing_behind() {
-    loaded_carrier_collects(ground());
-}
-
-#[test]
-#[should_panic(expected = "readings are left behind")]
-fn nor_does_a_loaded_carrier_with_logs() {
-    loaded_carrier_collects(ground_with(logs::options()));
-}
-
-fn loaded_carrier_collects(mesh: Harness) {
-    let (mut mesh, _) = load_drone(mesh, 300);
+    let (mut mesh, _) = drone_with_a_load(300);
     let waiting = mesh.readings(NEAR, POST, 100);
     mesh.run_for(60.0);
     mesh.connect(DRONE, CHAIN[3]);
     mesh.run_for(5.0);
     mesh.meet(DRONE, NEAR, 35.0);
-    assert!(waiting.iter().all(|&id| mesh.holds(DRONE, id)), "readings are left behind");
+    assert!(waiting.iter().all(|&id| mesh.holds(DRONE, id)));
 }
 
 /// A sensor that has a mirror already gives nothing for a second disk, so a hold would stop it after a dozen readings.

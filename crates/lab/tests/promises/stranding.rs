@@ -10,7 +10,7 @@ mod routes;
 
 use embermesh_api::Outcome;
 use embermesh_bundle::{Class, MessageId};
-use embermesh_lab::sim::{Harness, Options};
+use embermesh_lab::sim::Harness;
 
 const DAY_S: f64 = 86_400.0;
 const POST: u32 = 1;

@@ -126,7 +126,6 @@ impl Core {
             Record::Parts { object, talk } => self.objects.hear_parts(from, object, talk, self.common.now()),
             Record::Keeping { object, talk } => self.objects.hear_keeping(from, object, talk),
             Record::Symbols(symbols) => self.curator().hear_symbols(from, &symbols),
-            Record::Logs(talk) => return self.relaying().hear_log_talk(from, lane, talk),
             record => return self.relaying().hear_record(from, record, input),
         }
         Ok(())

@@ -36,7 +36,6 @@ impl Core {
             Some(Announcement::Later(at)) => Some(at),
             None => None,
         };
-        self.relaying().planner().plan_receipts(id);
         let wake_at = self.relaying().planner().plan_mirrors(id);
         retry_at.into_iter().chain([notice_at, wake_at]).flatten().min()
     }

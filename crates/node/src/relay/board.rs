@@ -74,16 +74,6 @@ impl NoticeBoard {
         self.by_flow.get(&id).map(|one| &one.notice)
     }
 
-    pub fn is_carried(&self, id: FlowId) -> bool {
-        self.by_flow.get(&id).is_some_and(|one| one.is_carried)
-    }
-
-    /// For each flow of `source` that has a notice here: how old that is, and what it says has arrived.
-    pub fn receipts_of(&self, source: NodeId, now: Instant) -> impl Iterator<Item = (Duration, FlowId, Ranges)> {
-        let own = self.by_flow.iter().filter(move |(id, _)| id.source == source);
-        own.map(move |(&id, one)| (now - one.at, id, one.notice.needless()))
-    }
-
     /// The pieces of a flow that this node can prove need go no further, by its own ledger or by a notice.
     pub fn known_outcomes(&self, common: &Common, ends: &dyn Ends, id: FlowId) -> Ranges {
         ends.published(id).unwrap_or_else(|| self.settled(id, common.router.route_of(id).is_some(), common.now()))

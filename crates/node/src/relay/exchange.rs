@@ -165,7 +165,7 @@ impl Exchange {
         match purpose {
             Purpose::Forward | Purpose::Lift => self.succeeds.add(&taken),
             Purpose::Move => self.answers_for.add(&taken),
-            Purpose::Mirror | Purpose::Copy | Purpose::Pull => {}
+            Purpose::Mirror | Purpose::Copy => {}
         }
         Some(Answered { taken, refused })
     }

@@ -267,7 +267,7 @@ impl<'a> Outlook<'a> {
 
     /// The age from which a neighbour gets copies as a [last resort](super::ways).
     fn last_resort(&self, neighbour: &Neighbour) -> Option<Duration> {
-        let is_lost = self.hops.is_empty() && !self.awaits_meeting && !self.view.is_pulled_by(self.id, neighbour.node);
+        let is_lost = self.hops.is_empty() && !self.awaits_meeting;
         let terms = is_lost.then(|| self.view.last_resort(self.id, neighbour))??;
         self.has_come(terms.from).then_some(terms.min_age)
     }
@@ -303,7 +303,7 @@ impl<'a> Outlook<'a> {
         let lacks_them = exchange.is_none_or(|exchange| exchange.has.intersection(pieces).is_empty());
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
-            Purpose::Move | Purpose::Copy | Purpose::Pull => Ranges::default(),
+            Purpose::Move | Purpose::Copy => Ranges::default(),
             Purpose::Mirror if self.view.keyring.is_for_me(self.id) => Ranges::default(),
             // One that roams may have them from a swap, and any may have older ones from an earlier meeting.
             Purpose::Mirror if lacks_them && neighbour.stays_put() => {
@@ -358,7 +358,7 @@ impl<'a> Outlook<'a> {
             let is_last_disk = tier == Tier::Bulk && self.passes_hold_of(neighbour);
             return is_last_disk.then(|| (Purpose::Forward, self.active.intersection(&self.unmirrored)));
         }
-        if self.uplink == Some(neighbour.node) && !self.view.is_pulled_by(self.id, neighbour.node) {
+        if self.uplink == Some(neighbour.node) {
             let pieces = self.worth_carrying(neighbour.node, self.active.without(&self.grounded()));
             return Some((Purpose::Lift, self.next_to_lift(neighbour, pieces)));
         }
@@ -433,8 +433,7 @@ impl<'a> Outlook<'a> {
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
         let is_past_stall = self.may_carry_past_stall(neighbour);
-        let is_offered = self.hops.is_empty() && !self.view.is_pulled_by(self.id, neighbour.node);
-        if !(is_offered || is_past_stall) || self.awaits_meeting || self.is_grounded() {
+        if !(self.hops.is_empty() || is_past_stall) || self.awaits_meeting || self.is_grounded() {
             return None;
         }
         let (view, id) = (self.view, &self.id);

@@ -53,12 +53,6 @@ pub struct RelayPart {
     pub(super) evicted: Ranges,
     /// A hub left these on this sensor, for another to collect.
     pub(super) cached: Ranges,
-    /// They have been here with no route, or were pulled, so neighbours may pull them.
-    pub(super) logged: Ranges,
-    /// The part of `logged` that custody leaves to the logs just now.
-    pub(super) left_to_logs: Ranges,
-    /// Since when logs could have moved or cleared the spares among them.
-    pub(super) idle_since: Option<Instant>,
     /// Carriers have had these readings from this sensor over a narrow link, the last of them at that time.
     pub(super) lifted: DatedRanges,
     /// Known to be still wanted since the present route appeared.
@@ -160,8 +154,6 @@ impl RelayPart {
             &mut self.sole_copy,
             &mut self.fresh,
             &mut self.cached,
-            &mut self.logged,
-            &mut self.left_to_logs,
             &mut self.lifted.pieces,
             &mut self.still_wanted,
             &mut self.at_destination,
@@ -192,8 +184,6 @@ impl RelayPart {
             ("sole_copy", &self.sole_copy),
             ("fresh", &self.fresh),
             ("cached", &self.cached),
-            ("logged", &self.logged),
-            ("left_to_logs", &self.left_to_logs),
             ("lifted", &self.lifted.pieces),
             ("in_doubt", &self.in_doubt),
             ("at_destination", &self.at_destination),
@@ -372,7 +362,6 @@ impl Flow {
 
     pub fn active(&self) -> Ranges {
         let mut active = self.sendable().without(&self.relay.at_destination);
-        active.subtract(&self.relay.left_to_logs);
         for exchange in &self.relay.exchanges {
             active.subtract(&exchange.succeeds);
             active.subtract(&exchange.answers_for);

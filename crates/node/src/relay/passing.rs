@@ -60,7 +60,6 @@ impl View<'_> {
     pub(super) fn waiting_backlog(&self, id: FlowId, flow: &Flow) -> Option<(Ranges, Instant)> {
         let DatedRanges { pieces: lifted, at } = &flow.relay.lifted;
         let (pieces, until) = match id.class {
-            _ if self.is_log(id) => return None,
             Class::Reading if lifted.is_empty() => (flow.held(), self.route_on_trial_until(id.destination)?),
             Class::Reading if self.now - *at < EXPECTED_AGAIN_FOR => {
                 (lifted, self.route_lasts(id.destination, FIRST_COPIES_FOR)?)

@@ -134,7 +134,6 @@ impl Planner<'_> {
         self.copies.forget_seen(&id, &evicted);
         self.cancellations.heed(self.common, self.ends, id);
         self.review_ages(id);
-        let custody_at = self.review_log(id);
         if let Some(parts) = any_post::left_behind(self.common, id) {
             self.common.flow_mut(id).relay.at_destination.subtract(&parts);
             self.holder().take_up_again(id, &parts);
@@ -149,20 +148,10 @@ impl Planner<'_> {
         let ripe_at =
             id.class.is_urgent().then(|| self.courier().copying(|copies, view| copies.handle_flow(view, id))).flatten();
         self.common.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
-        [
-            self.plan_turns(id),
-            self.plan_marks(id),
-            custody_at,
-            suspicion_at,
-            answer_by,
-            ripe_at,
-            query_at,
-            retry_at,
-            receipt_at,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [self.plan_turns(id), suspicion_at, answer_by, ripe_at, query_at, retry_at, receipt_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Queues a flow wherever it has something to send, and returns when that may change.

@@ -101,7 +101,6 @@ impl Relaying<'_> {
         self.herald().send_held_notices();
         self.taker().holding(Holds::handle_timeout);
         self.courier().copying(Copies::handle_timeout);
-        self.follow_logs();
     }
 
     /// These pieces of this node's own are synced, and so may leave.
@@ -122,7 +121,6 @@ impl Relaying<'_> {
         self.board.forget_old(self.common.now());
         self.ways.review_tracks(self.common);
         self.courier().copying(Copies::handle_chores);
-        self.do_chores_of_logs();
         self.taker().tell_of_unread();
         self.check_what_was_relayed();
     }

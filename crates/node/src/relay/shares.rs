@@ -17,8 +17,6 @@ pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
 /// The depths of the giver's piece and of the taker's, or `None` if it has no share for this purpose.
 pub(super) fn divide(policy: Policy, class: Class, purpose: Purpose, depth: u8, age_ms: u64) -> Option<(u8, u8)> {
     match purpose {
-        // Logs count no shares. The copy has one only so that it can go on to a node that does.
-        Purpose::Pull => Some((depth, if depth == NO_SHARE { 0 } else { depth })),
         _ if may_split(policy, class, depth, age_ms) => {
             // Schemes without a bound never reach the value that means no share.
             let deeper = (depth + 1).min(NO_SHARE - 1);

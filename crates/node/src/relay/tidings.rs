@@ -50,8 +50,7 @@ impl Tidings {
         }
         let may_know = |id: FlowId| {
             let is_for_post = id.class == Class::Reading && view.is_swapped(id);
-            (!view.is_log(id) || view.offers_copies_to(partner.peer))
-                && !(view.keyring.is_for_me(id) || view.keyring.ends_at(id, partner.peer))
+            !(view.keyring.is_for_me(id) || view.keyring.ends_at(id, partner.peer))
                 && view.router.route_of(id).is_none()
                 && (!is_for_post || view.scheme.is_better_placed(id.destination, partner, view.now))
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Role};
+use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Role};
 use embermesh_routing::Encounter;
 use embermesh_wire::parcel::{Bulletin, Contents, Lot, Manifest, Parcel, Summary, Want};
 use embermesh_wire::{Purpose, RunReader, SharedNotice, Terms, Traits};
@@ -76,31 +76,20 @@ impl Relaying<'_> {
     }
 
     fn send_bulletin(&mut self, way: Vec<NodeId>, post: NodeId) -> Option<()> {
-        self.renew_bulletin(post);
-        let (bulletin, age_s) = self.copies.bulletins().get(post, self.common.now())?;
-        self.courier().pass_parcel(Parcel::new(way, Contents::Bulletin { bulletin, age_s }), 0)
-    }
-
-    /// Signs a new bulletin, if this node is that post and its last is not fresh.
-    pub(super) fn renew_bulletin(&mut self, post: NodeId) {
         let now = self.common.now();
         if post == self.common.me
             && View::new(self.common, self.ways).writes_bulletins()
             && self.copies.bulletins().age_s(post, now) >= SIGNED_FOR_S
         {
-            let flows =
-                self.ends.all_published(&self.common.clock).into_iter().chain(self.board.receipts_of(post, now));
-            let is_listed = |id: FlowId| match id.class {
-                Class::Reading => id.source != post,
-                class => class.is_urgent() && self.common.keeps_logs(),
-            };
-            let flows = flows.filter(|&(_, id, _)| is_listed(id));
+            let flows = self.ends.all_published(&self.common.clock).into_iter();
             let own = Box::new(self.common.keyring.sign_bulletin(bulletin_marks(flows, now)));
             self.courier().copying(|copies, view| copies.handle_bulletin(view, own, 0));
         }
+        let parcel = Parcel::new(way, self.copies.bulletins().parcel(post, now)?);
+        self.courier().pass_parcel(parcel, 0)
     }
 
-    pub(super) fn hear_bulletin(&mut self, bulletin: Box<Bulletin>, age_s: u16) {
+    fn hear_bulletin(&mut self, bulletin: Box<Bulletin>, age_s: u16) {
         if bulletin.post == self.common.me || age_s >= self.copies.bulletins().age_s(bulletin.post, self.common.now()) {
             return;
         }

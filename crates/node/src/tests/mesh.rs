@@ -60,8 +60,7 @@ pub struct Mesh {
     pub roster: Roster,
     /// Those that credentials carry.
     pub decrees: Vec<Decree>,
-    /// A node takes it at its start.
-    pub tuning: Tuning,
+    tuning: Tuning,
     caps: BTreeMap<u32, u64>,
     burnt: BTreeSet<u32>,
     old_disks: BTreeMap<u32, SimDisk>,

@@ -16,7 +16,6 @@ mod heard_alerts;
 mod keys;
 mod late_announcements;
 mod later_releases;
-mod logs;
 mod lost_tasks;
 pub(crate) mod mesh;
 mod objects;

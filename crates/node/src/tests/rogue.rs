@@ -187,9 +187,8 @@ impl Voice {
         let (time, monotonic_ms) =
             (Clock::start(Default::default(), Default::default(), self.now).0.report_time(), self.now.mono.as_millis());
         let hello = Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 };
-        let mut bytes = Record::Hello(hello).to_bytes();
-        self.traits.into_iter().for_each(|traits| traits.end_hello(&mut bytes));
-        self.say_bytes(peer, bytes);
+        let traits = self.traits.map(Traits::to_byte);
+        self.say_bytes(peer, [&Record::Hello(hello).to_bytes(), traits.as_slice()].concat());
     }
 }
 

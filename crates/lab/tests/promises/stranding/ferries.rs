@@ -100,15 +100,11 @@ fn with_a_small_drone() -> Harness {
 }
 
 fn with_a_small_drone_and(more: &[Role]) -> Harness {
-    with_a_small_drone_under(Options::default(), more)
-}
-
-fn with_a_small_drone_under(options: Options, more: &[Role]) -> Harness {
     let mut workload =
         Harness::workload(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 4], &[Role::Truck], more].concat());
     workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 64_000_000);
     workload.nodes[DRONE as usize - 1].storage_bytes = 1_000_000;
-    let mut mesh = Harness::of(workload, options);
+    let mut mesh = Harness::of(workload, Default::default());
     connect(&mut mesh, &[(3, 4), (POST, 5), (7, 6)]);
     mesh
 }
@@ -154,8 +150,8 @@ fn such_a_backlog_for_a_burnt_device_does_not_fill_a_carrier() {
 }
 
 /// Returns how many flights a large task takes to arrive, and then its receipt to come back.
-fn flights_past_backlogs_for(burnt: u32, options: Options) -> [u32; 2] {
-    let mut mesh = with_a_small_drone_under(options, &vec![Role::Sensor; burnt as usize]);
+fn flights_past_backlogs_for(burnt: u32) -> [u32; 2] {
+    let mut mesh = with_a_small_drone_and(&vec![Role::Sensor; burnt as usize]);
     for burnt in 8..8 + burnt {
         (0..250).for_each(|_| _ = mesh.send(POST, burnt, Class::Task, &[7; 2000], DAY_S).unwrap());
     }
@@ -171,16 +167,9 @@ fn flights_past_backlogs_for(burnt: u32, options: Options) -> [u32; 2] {
 
 #[test]
 fn nor_do_those_for_five_burnt_devices_or_for_twenty() {
-    let unhindered = flights_past_backlogs_for(0, Options::default());
+    let unhindered = flights_past_backlogs_for(0);
     assert!(unhindered[0] == 1 && unhindered[1] <= 3, "{unhindered:?}");
-    assert_eq!([5, 20].map(|burnt| flights_past_backlogs_for(burnt, Options::default())), [unhindered; 2]);
-}
-
-#[test]
-#[should_panic(expected = "the live task stayed behind")]
-fn nor_do_they_with_logs() {
-    let flights = |burnt| flights_past_backlogs_for(burnt, crate::logs::options());
-    assert_eq!([5, 20].map(flights), [flights(0); 2]);
+    assert_eq!([5, 20].map(flights_past_backlogs_for), [unhindered; 2]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::Profile;
-use embermesh_wire::parcel::{Bulletin, Lot, Watermarks};
+use embermesh_wire::parcel::{Bulletin, Contents, Lot, Watermarks};
 
 use crate::flow::flows_to;
 use crate::relay::view::View;
@@ -27,7 +27,8 @@ const MOST_KEPT: usize = 16;
 /// `flows` gives how long each has been idle, and what of it has arrived. Those that changed most lately are listed,
 /// each up to its first gap.
 pub fn bulletin_marks(flows: impl Iterator<Item = (Duration, FlowId, Ranges)>, now: Instant) -> Watermarks {
-    let mut recent: Vec<_> = flows.filter(|&(idle_for, ..)| idle_for < LISTED_FOR).collect();
+    let mut recent: Vec<_> =
+        flows.filter(|&(idle_for, id, _)| id.class == Class::Reading && idle_for < LISTED_FOR).collect();
     recent.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));
     let first_gap = |arrived: Ranges| arrived.iter().next().filter(|first| first.start == 0).map_or(0, |one| one.end);
     Watermarks::new(recent.into_iter().map(|(_, id, arrived)| (id, first_gap(arrived))), now.as_millis() as u8)
@@ -63,17 +64,9 @@ pub struct Bulletins {
 impl Bulletins {
     /// Everything in the flow below this has reached its post.
     pub fn mark(&self, id: &FlowId) -> Seq {
-        if id.class == Class::Reading { self.mark_by(id.destination, id) } else { 0 }
-    }
-
-    /// What one post, or any, says of a flow.
-    pub fn mark_by(&self, post: NodeId, id: &FlowId) -> Seq {
-        let last_post = if post == NodeId::ANY_POST { NodeId(u32::MAX) } else { post };
-        self.by_post.range(post..=last_post).map(|(_, dated)| dated.bulletin.marks.of(id)).max().unwrap_or(0)
-    }
-
-    pub fn ages(&self, now: Instant) -> impl Iterator<Item = (NodeId, u16)> {
-        self.by_post.iter().map(move |(&post, dated)| (post, dated.age_s(now)))
+        let last_post = if id.is_for_any_post() { NodeId(u32::MAX) } else { id.destination };
+        let bulletins = self.by_post.range(id.destination..=last_post).filter(|_| id.class == Class::Reading);
+        bulletins.map(|(_, dated)| dated.bulletin.marks.of(id)).max().unwrap_or(0)
     }
 
     pub fn age_s(&self, post: NodeId, now: Instant) -> u16 {
@@ -92,9 +85,9 @@ impl Bulletins {
         self.by_post.remove(&post);
     }
 
-    /// With its age in seconds.
-    pub fn get(&self, post: NodeId, now: Instant) -> Option<(Box<Bulletin>, u16)> {
-        self.by_post.get(&post).map(|dated| (dated.bulletin.clone(), dated.age_s(now)))
+    pub fn parcel(&self, post: NodeId, now: Instant) -> Option<Contents> {
+        let dated = self.by_post.get(&post)?;
+        Some(Contents::Bulletin { bulletin: dated.bulletin.clone(), age_s: dated.age_s(now) })
     }
 
     /// The bulletins that this node could give, and how many seconds old they are.

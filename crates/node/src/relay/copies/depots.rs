@@ -31,7 +31,6 @@ pub fn in_reach<'a>(view: &'a View, partners: &'a Partners) -> impl Iterator<Ite
     };
     let uses_depots = view.role.is_carrier()
         && view.scheme.uses_depots()
-        && !view.keeps_logs()
         && view.scheme.is_roaming(view.now)
         && !view.scheme.is_gathered();
     partners.iter().filter(move |sensor| uses_depots && is_way_in(&sensor.node())).filter_map(move |sensor| {

@@ -23,7 +23,6 @@ use embermesh_routing::Profile;
 use embermesh_wire::parcel::{Bloom, Bulletin, Cargo, Contents, Key, Lot, Manifest, Summary, Want};
 use embermesh_wire::{Card, SharedNotice};
 
-use super::logs::Logs;
 use super::view::{ROUTES_SETTLE, View};
 use crate::invariants::Broken;
 use manifests::Wants;
@@ -64,8 +63,7 @@ pub struct Copies {
     review_at: [Option<Instant>; 2],
     wants: Wants,
     summaries: Summaries,
-    pub(super) bulletins: Bulletins,
-    pub(super) logs: Logs,
+    bulletins: Bulletins,
     orders: VecDeque<Order>,
 }
 
@@ -75,7 +73,7 @@ impl Copies {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.review_at.into_iter().chain([self.summaries.poll_deadline(), self.logs.look_at]).flatten().min()
+        self.review_at.into_iter().chain([self.summaries.poll_deadline()]).flatten().min()
     }
 
     pub fn handle_timeout(&mut self, view: &View) {
@@ -125,7 +123,7 @@ impl Copies {
         let flow = view.flows.get(&id).filter(|_| pages::is_stranded(view, &id))?;
         let swaps = &self.swaps[Cargo::Urgent as usize];
         let lacks = |partner| !pages::lacked_by(view, partner, swaps, id, flow).is_empty();
-        if self.partners.trading(view, Cargo::Urgent).filter(|one| view.offers_copies_to(one.node())).any(lacks) {
+        if self.partners.trading(view, Cargo::Urgent).any(lacks) {
             self.swaps[Cargo::Urgent as usize].handle_change(id);
             self.review_within(view, Cargo::Urgent, BURST);
         }
@@ -184,8 +182,7 @@ impl Copies {
     pub fn handle_card(&mut self, view: &View, way: &[NodeId], role: Role, card: Card) -> Option<()> {
         let partner = self.partners.reach(view, way, role)?;
         partner.hear(card.profile, card.island, view.now);
-        let at_hand = if view.offers_copies_to(partner.node()) { &card.bulletins[..] } else { &[] };
-        for post in self.bulletins.poll_missing(view, at_hand) {
+        for post in self.bulletins.poll_missing(view, &card.bulletins) {
             self.orders.push_back(Order::Send(partner.way(), Contents::AskForBulletin(post)));
         }
         self.review_within(view, Cargo::Readings, ROUTES_SETTLE);
@@ -285,8 +282,6 @@ impl Copies {
         let partner = self.partners.get(peer).filter(|one| one.trades_in(view, cargo) && one.may_be_reached(view))?;
         let swaps = &self.swaps[cargo as usize];
         match cargo {
-            Cargo::Urgent if !view.offers_copies_to(peer) => None,
-            Cargo::Readings if !view.offers_copies_to(peer) => pages::of_others(view, partner, swaps),
             Cargo::Urgent => pages::of_urgent(view, partner, swaps),
             Cargo::Readings => pages::of_readings(view, partner, swaps, &self.bulletins)
                 .or_else(|| pages::of_others(view, partner, swaps)),

@@ -158,18 +158,7 @@ impl Summaries {
         // Over a modem a hub is sent only the notices of its own messages, and a carrier has few of those.
         let may_get_notices = view.role == Role::Post || !view.talk.is_on_a_modem(way[1]);
         let seen = self.seen.keys().chain(self.notices_seen.keys().filter(|_| may_get_notices));
-        let summary = match view.offers_copies_to(way[way.len() - 1]) {
-            true => summarise(view, seen.copied()),
-            false => {
-                Summary { role: view.role, card: None, seen: Bloom::of(self.files_seen(), view.now.as_millis() as u8) }
-            }
-        };
-        orders.push_back(Order::Introduce(way, summary));
-    }
-
-    /// Where logs carry all that is urgent, only the notices of files chase their copies.
-    fn files_seen(&self) -> impl ExactSizeIterator<Item = Key> {
-        self.notices_seen.keys().copied()
+        orders.push_back(Order::Introduce(way, summarise(view, seen.copied())));
     }
 
     fn is_due(&self, view: &View, hub: NodeId, via: NodeId) -> bool {

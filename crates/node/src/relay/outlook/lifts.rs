@@ -39,7 +39,7 @@ impl Outlook<'_> {
         let is_further = || match purpose {
             Purpose::Copy => true,
             Purpose::Lift => pieces.without(&self.flow.relay.lifted.pieces).is_empty(),
-            Purpose::Forward | Purpose::Mirror | Purpose::Move | Purpose::Pull => false,
+            Purpose::Forward | Purpose::Mirror | Purpose::Move => false,
         };
         self.id.class == Class::Reading
             && !self.view.keyring.is_for_me(self.id)
