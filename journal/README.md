@@ -91,6 +91,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Why the whole fleet's heal collapsed on real processes](fleet-heal-collapse.md)
 - [Flight plans](flight-plans.md)
 - [Logs that takers pull](logs-that-takers-pull.md)
+- [What crosses sensors, and why offers stay](what-crosses-sensors.md)
 - [Lookups that end by name, and follow a tree](lookups-by-name.md)
 - [News that waits, and lookups that merge](news-that-waits.md)
 - [One holder sends: a trial that did not pay](one-holder-sends.md)

@@ -6,7 +6,7 @@ On `frugal-day` readings wait about 200 s over the floor in the mean, and 1,200 
 air showed that most of the slowest readings needed a carrier's load to cross a few sensors. With logs that takers pull, it gave 31 s
 and 332 s for readings, and 21 s and 477 s for tasks. The targets were 40 s and 350 s, and 25 s and 450 s.
 
-[The manual](../docs/internals/logs.md) describes what was built. **It misses those targets, and stays off by default.** Tasks gain a little,
+They have [since been removed](what-crosses-sensors.md), and `experiments/pulled-logs.patch` has their code and manual. **It misses those targets, and stays off by default.** Tasks gain a little,
 readings lose, and it takes three quarters more air. Nothing that it should replace has been deleted.
 
 Below, a pair of figures is the mean and the p99 over the floor, in seconds. Bytes are those on the field radio. The engine is contention

@@ -879,7 +879,7 @@ demands are the same.
 | 42 tests of modems also run on rounds. | As strict. They are the same functions with the same limits. Under rounds the mesh makes each node want its few neighbours, as a real node would have to. The other tests of modems do not run on rounds, and those of `modems/carriers.rs` are among them. |
 | `rounds::pairs` demands more of a parent's backlog. | Stricter. |
 | The lab's tests of sleep gained rounds as a third radio. | As strict for the first two radios. Three tests leave rounds out, and rounds are known to miss one of them, which is not played as an expected failure. |
-| With `copying = "logs"`, `sim` does not check the bound of 32 copies of a control message. | As strict by default. **Looser** with logs. The limit of 512 flows takes its place only on sensors, so nothing but room bounds the copies on hubs. The manual now says that the bound is gone. It needs a successor before logs become the default. |
+| With `copying = "logs"`, `sim` does not check the bound of 32 copies of a control message. | As strict by default. **Looser** with logs. The limit of 512 flows takes its place only on sensors, so nothing but room bounds the copies on hubs. The manual now says that the bound is gone. It needs a successor before logs become the default. The setting has since been removed, and the check is back for every run. |
 
 ## Rounds on stand-ins were told a jitter that the stand-ins lack
 

@@ -154,7 +154,7 @@ impl Meeting {
                 decrees,
             })
             .encode(out);
-            Traits { timekeeping: store.clock.timekeeping(), ..Traits::default() }.end_hello(out);
+            out.push(Traits { timekeeping: store.clock.timekeeping(), ..Traits::default() }.to_byte());
             return true;
         }
         if let Some(record) = self.queue.pop_front_if(|_| lane == Lane::Urgent) {

@@ -51,7 +51,7 @@ pub use leaf::{LEAFS_SPANS, leaf_takes};
 pub use name::{name_extension, name_in};
 pub use notice::{Notice, Pending, SharedNotice};
 pub use patience::Patience;
-pub use patterns::{PatternsHeard, PatternsSent};
+pub use patterns::{PatternName, PatternsHeard, PatternsSent, name_patterns, restore_named};
 pub use prior_age::{may_be_older, prior_age_extensions, prior_age_in};
 pub use record::{FIRST_OPTIONAL_TAG, MOST_RANGES, Record};
 pub use run::{RunReader, RunWriter};

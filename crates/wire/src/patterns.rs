@@ -3,20 +3,24 @@
 //! Every run opens with its patterns. As a record goes onto a lane, each that the lane has already carried is replaced
 //! by the number of the slot in which the receiver keeps it, and the receiver puts it back. A lane delivers in order, so
 //! the two agree for as long as their meeting lasts. Nothing else ever sees a run without its patterns.
+//!
+//! A parcel is the exception. The nodes on its way store nothing, so it only *names* the patterns that its addressee has.
 
 use alloc::vec::Vec;
 
-use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire};
+use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire, wire_struct};
 use embermesh_hop::lane::MAX_RECORD_BYTES;
 
-use crate::Record;
 use crate::parcel::Contents;
 use crate::run::{PATTERN, encode_pattern, take_pattern};
+use crate::{Pattern, Record};
 
 /// A slot follows, and then the pattern that is to be kept there.
 const KEEP: u8 = PATTERN + 1;
 /// A slot follows.
 const KEPT: u8 = PATTERN + 2;
+/// A pattern's name follows. Only the addressee of a parcel reads it.
+const NAMED: u8 = PATTERN + 3;
 /// A flow's fresh readings and its backlog take turns, and may have different patterns.
 const SLOTS_A_FLOW: usize = 2;
 
@@ -109,6 +113,51 @@ impl PatternsHeard {
     }
 }
 
+/// The first bytes of a pattern's hash. It only has to tell the patterns of one flow apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PatternName([u8; 4]);
+wire_struct!(PatternName { 0 });
+
+impl PatternName {
+    pub fn of(pattern: &[u8]) -> Self {
+        Self((hash_of(pattern) as u32).to_le_bytes())
+    }
+}
+
+/// The run with each of the `known` patterns replaced by its name.
+pub fn name_patterns(run: &[u8], known: &[PatternName]) -> Result<Vec<u8>, Malformed> {
+    let (mut run, mut out) = (Reader::new(run), Vec::new());
+    while let Some(pattern) = take_pattern(&mut run)? {
+        match PatternName::of(pattern) {
+            name if known.contains(&name) => (NAMED, name).encode(&mut out),
+            _ => encode_pattern(pattern, &mut out),
+        }
+    }
+    out.extend_from_slice(run.rest());
+    Ok(out)
+}
+
+/// The run with its patterns in place, or `None` if it names one that is not `known`.
+pub fn restore_named<'a>(
+    run: &[u8],
+    known: impl Iterator<Item = &'a Pattern> + Clone,
+) -> Result<Option<Vec<u8>>, Malformed> {
+    let (mut run, mut out) = (Reader::new(run), Vec::new());
+    while out.len() <= MAX_RECORD_BYTES {
+        if let [NAMED, ..] = run.rest() {
+            let (_, name): (u8, PatternName) = run.get()?;
+            let Some(pattern) = known.clone().find(|pattern| PatternName::of(pattern) == name) else { return Ok(None) };
+            encode_pattern(pattern, &mut out);
+        } else if let Some(pattern) = take_pattern(&mut run)? {
+            encode_pattern(pattern, &mut out);
+        } else {
+            out.extend_from_slice(run.rest());
+            return Ok(Some(out));
+        }
+    }
+    Err(Malformed("a run is too large with its patterns"))
+}
+
 /// Skips the slot numbers that open an abridged run, and returns their bytes.
 pub(crate) fn take_kept_patterns<'a>(run: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
     let mut ahead = run.clone();
@@ -152,4 +201,23 @@ fn rewrite_runs(
 fn hash_of(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);
     u64::from_le_bytes(core::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_named_pattern_comes_back_only_where_it_is_known() {
+        let [old, new]: [Pattern; 2] = [[1; 200], [2; 200]].map(|bytes| bytes.as_slice().into());
+        let mut run = Vec::new();
+        [&old, &new].into_iter().for_each(|pattern| encode_pattern(pattern, &mut run));
+        run.extend([7, 8, 9]);
+        let named = name_patterns(&run, &[PatternName::of(&old)]).unwrap();
+        assert_eq!(run.len() - named.len(), 198);
+        assert_eq!(restore_named(&named, [&old].into_iter()), Ok(Some(run)));
+        assert_eq!(restore_named(&named, [&new].into_iter()), Ok(None));
+        let bomb = (NAMED, PatternName::of(&old)).to_bytes().repeat(MAX_RECORD_BYTES / 100);
+        assert!(restore_named(&bomb, [&old].into_iter()).is_err());
+    }
 }

@@ -2,14 +2,18 @@
 //!
 //! A load that is poured into such a route is left on the sensors along it, and has taken the air in which they would have
 //! handed over their own readings. So the carrier first collects all that it is offered, and lets the route prove itself.
+//! Meanwhile its load *crosses* in parcels, which take half the air and leave nothing on the way.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::{Hop, LATE};
 
 use super::view::View;
+use super::ways::is_slow;
 use crate::expiring::DatedRanges;
 use crate::flow::Flow;
+use crate::neighbour::Neighbour;
 
 /// A load that needs less airtime than this, over all its hops, goes at once.
 const LIGHT_LOAD: Duration = Duration::from_secs(10);
@@ -48,8 +52,35 @@ impl View<'_> {
         taker == Role::Sensor && self.talk.is_on_a_modem(via) && is_expected()
     }
 
+    /// Where a copy costs a slow frame, a share of a duty cycle or a battery, few are worth one.
+    fn has_air_to_spare(&self, link: &Neighbour) -> bool {
+        let is_rationed =
+            link.ration.is_some() || self.talk.air_to(link.node).is_some_and(|air| air.rationed_to.is_some());
+        self.slowness(link.node) == 1 && !is_rationed && self.longest_sleep.is_none() && !link.saves_power()
+    }
+
+    /// Whether a load is to cross this route in parcels, from here or from the next hub.
+    fn is_crossed(&self, hop: Hop) -> bool {
+        self.shares_tasks()
+            && is_slow(hop)
+            && !hop.is_paid()
+            && !self.keyring.is_post(hop.via)
+            && self.neighbours.get(&hop.via).is_some_and(|link| self.has_air_to_spare(link))
+    }
+
+    /// The route along which this carrier's load goes to `post` in parcels, if it does.
+    pub(super) fn crossing_to(&self, post: NodeId) -> Option<Hop> {
+        self.route_lasts(post, LONGEST_TRIAL)?;
+        self.router.route(post).filter(|&hop| self.talk.is_on_a_modem(hop.via) && self.is_crossed(hop))
+    }
+
     /// Until when this carrier's load of readings for `post` waits for its route to last, if it still does.
-    pub(super) fn route_on_trial_until(&self, post: NodeId) -> Option<Instant> {
+    fn route_on_trial_until(&self, post: NodeId, flow: &Flow) -> Option<Instant> {
+        // Its routes may all end before a manifest is answered.
+        let is_late = || flow.all().next().is_some_and(|held| self.clock.least_age(held.stamp) >= LATE);
+        if self.router.route(post).is_some_and(|hop| self.is_crossed(hop)) && !is_late() {
+            return self.route_lasts(post, LONGEST_TRIAL);
+        }
         let route = self.expects_to_reach(post).then(|| self.router.route(post))?;
         let hop = route.filter(|hop| !self.keyring.is_post(hop.via))?;
         let excess = hop.airtime(self.vault.store().used_bytes()).saturating_sub(LIGHT_LOAD);
@@ -60,13 +91,14 @@ impl View<'_> {
     pub(super) fn waiting_backlog(&self, id: FlowId, flow: &Flow) -> Option<(Ranges, Instant)> {
         let DatedRanges { pieces: lifted, at } = &flow.relay.lifted;
         let (pieces, until) = match id.class {
-            Class::Reading if lifted.is_empty() => (flow.held(), self.route_on_trial_until(id.destination)?),
+            Class::Reading if lifted.is_empty() => (flow.held(), self.route_on_trial_until(id.destination, flow)?),
             Class::Reading if self.now - *at < EXPECTED_AGAIN_FOR => {
                 (lifted, self.route_lasts(id.destination, FIRST_COPIES_FOR)?)
             }
             _ => return None,
         };
-        Some((pieces.without(&flow.relay.fresh), until))
+        let is_crossing = self.crossing_to(id.destination).is_some();
+        Some((if is_crossing { pieces.clone() } else { pieces.without(&flow.relay.fresh) }, until))
     }
 
     /// When the route to `post` will have lasted for `span`, unless it has already.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Role};
+use embermesh_link::Lane;
 use embermesh_routing::Encounter;
 use embermesh_wire::parcel::{Bulletin, Contents, Lot, Manifest, Parcel, Summary, Want};
-use embermesh_wire::{Purpose, RunReader, SharedNotice, Terms, Traits};
+use embermesh_wire::{Purpose, RunReader, SharedNotice, Terms, Traits, restore_named};
 
 use super::Relaying;
 use super::copies::{bulletin_marks, chase_limit};
@@ -29,7 +30,15 @@ impl Relaying<'_> {
             // The first hub that a summary reaches takes it, since that hub has its own exchanges with the rest.
             parcel.way.truncate(here + 1);
         }
-        if here + 1 < parcel.way.len() {
+        let addressee = parcel.way[parcel.way.len() - 1];
+        let is_load = matches!(parcel.contents, Contents::Manifest(_) | Contents::Pieces { .. })
+            && parcel.contents.lane() == Lane::Normal
+            && self.common.keyring.is_post(addressee);
+        if self.common.role != Role::Sensor && is_load {
+            // The first hub on its way stands in for the post. It stores the load, which so outlasts a break further on.
+            parcel.way.truncate(here + 1);
+            parcel.way.extend((addressee != self.common.me).then_some(addressee));
+        } else if here + 1 < parcel.way.len() {
             // The next node will take it that whoever brought it a notice has read it.
             let holds_some = |notice: &&SharedNotice| {
                 self.common.flows.get(&notice.0.flow).is_some_and(|flow| !flow.held().is_empty())
@@ -43,7 +52,7 @@ impl Relaying<'_> {
         let Parcel { mut way, contents, unread } = parcel;
         let sender = way[0];
         way.reverse();
-        self.copies.handle_way(&way);
+        self.copies.handle_way(&way[way.len() - 1 - here..]);
         match contents {
             Contents::Pieces { transit_ms, runs, .. } => {
                 for (id, run) in runs {
@@ -56,7 +65,8 @@ impl Relaying<'_> {
             }
             Contents::Manifest(manifest) => self.taker().answer_manifest(sender, way, manifest),
             Contents::Want(want) if Traits::read(&unread).is_some() => {
-                _ = self.courier().copying(|copies, view| copies.handle_want(view, sender, want));
+                let known = Reader::new(&unread[1..]).get().unwrap_or_default();
+                _ = self.courier().copying(|copies, view| copies.handle_want(view, sender, want, known));
             }
             // Its sender is too old to read the copies.
             Contents::Want(_) => {}
@@ -119,7 +129,8 @@ impl Taker<'_> {
 
     /// Stores a run of copies that has come from afar.
     pub fn unpack(&mut self, giver: NodeId, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
-        let (mut run, mut stored) = (RunReader::new(Reader::new(run)), Ranges::default());
+        let Some(run) = restore_named(run, self.copies.patterns.of(&id))? else { return Ok(()) };
+        let (mut run, mut stored) = (RunReader::new(Reader::new(&run)), Ranges::default());
         let needless = self.board.known_outcomes(self.common, self.ends, id).union(&self.already_here(id));
         while let Some((mut piece, mut age)) = run.next_piece()? {
             let seq = piece.seq;
@@ -151,6 +162,10 @@ impl Taker<'_> {
             let flow = self.common.flow_mut(id);
             if is_sensor {
                 flow.relay.cached.add(&stored);
+            }
+            let written = flow.written;
+            if self.common.keyring.is_for_me(id) {
+                self.common.vault.demand(written);
             }
             self.courier().copying(|copies, view| copies.handle_given(view, giver, &(id, stored)));
         }

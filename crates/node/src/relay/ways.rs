@@ -10,7 +10,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Instant, NodeId, Role};
 use embermesh_link::Engine;
 use embermesh_link::Lane;
-use embermesh_routing::{Pace, Router};
+use embermesh_routing::{Hop, Pace, Router};
 
 use super::rush::Rushes;
 use crate::common::Common;
@@ -19,6 +19,10 @@ use crate::io::LinkCall;
 /// No route over a narrow radio carries 1,000 bytes in this much airtime.
 const QUICK_KILOBYTE: Duration = Duration::from_millis(100);
 const JOINED_WITHIN: Duration = Duration::from_secs(30);
+
+pub(super) fn is_slow(hop: Hop) -> bool {
+    hop.airtime(1000) >= QUICK_KILOBYTE
+}
 
 #[derive(Default)]
 pub struct Ways {
@@ -106,9 +110,8 @@ impl Ways {
                 // Ahead of the news of the route.
                 common.link_calls.insert(0, LinkCall::ExpectQueues);
             }
-            let is_quick = |&&post: &&NodeId| {
-                common.router.route(post).is_some_and(|hop| hop.via == post || hop.airtime(1000) < QUICK_KILOBYTE)
-            };
+            let is_quick =
+                |&&post: &&NodeId| common.router.route(post).is_some_and(|hop| hop.via == post || !is_slow(hop));
             self.quickly_reached_at
                 .extend(posts.iter().filter(|_| common.role.is_carrier()).filter(is_quick).map(|&post| (post, now)));
             self.lost_at

@@ -11,6 +11,7 @@ mod depots;
 mod manifests;
 mod pages;
 mod partners;
+mod patterns;
 mod search;
 mod summaries;
 mod swaps;
@@ -21,12 +22,13 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::Profile;
 use embermesh_wire::parcel::{Bloom, Bulletin, Cargo, Contents, Key, Lot, Manifest, Summary, Want};
-use embermesh_wire::{Card, SharedNotice};
+use embermesh_wire::{Card, PatternName, SharedNotice};
 
 use super::view::{ROUTES_SETTLE, View};
 use crate::invariants::Broken;
 use manifests::Wants;
 use partners::Partners;
+use patterns::KnownPatterns;
 use summaries::Summaries;
 use swaps::Swaps;
 
@@ -42,11 +44,14 @@ const GATHER_FOR: Duration = Duration::from_secs(5);
 const BURST: Duration = Duration::from_millis(50);
 /// The airtime of the parcels that may be on their way to one partner.
 const WINDOW: Duration = Duration::from_millis(500);
+/// Across sensors on a narrow radio, the answer to a window of readings takes ten seconds or more.
+const NARROW_WINDOW: Duration = Duration::from_secs(3);
 
 /// Each way runs from this node to the addressee.
 pub enum Order {
     Send(Vec<NodeId>, Contents),
-    Give(Vec<NodeId>, Vec<Lot>),
+    /// The addressee has these patterns.
+    Give(Vec<NodeId>, Vec<Lot>, Vec<PatternName>),
     /// As `Send`, with this node's card.
     Introduce(Vec<NodeId>, Summary),
     /// So many bytes for this neighbour come out of the budget for talk.
@@ -64,6 +69,7 @@ pub struct Copies {
     wants: Wants,
     summaries: Summaries,
     bulletins: Bulletins,
+    pub(super) patterns: KnownPatterns,
     orders: VecDeque<Order>,
 }
 
@@ -89,6 +95,7 @@ impl Copies {
         self.partners.forget_gone(view);
         self.summaries.forget_old(view.now);
         self.wants.forget_old(view.now);
+        self.patterns.forget_old(view.now);
         self.orders.shrink_to_fit();
         self.swaps.iter_mut().for_each(|swaps| swaps.forget_old(view));
         self.orders.push_back(Order::Discard(depots::old_stock(view)));
@@ -127,7 +134,7 @@ impl Copies {
             self.swaps[Cargo::Urgent as usize].handle_change(id);
             self.review_within(view, Cargo::Urgent, BURST);
         }
-        pages::ripe_at(view, flow)
+        pages::ripe_at(view, id, flow)
     }
 
     /// Pieces of a flow have been accepted here, or have come from a neighbour.
@@ -204,6 +211,9 @@ impl Copies {
         let is_hub = self.partners.get(giver).is_some_and(|one| one.role != Role::Sensor);
         let most_flows = match missing.cargo {
             Cargo::Urgent => depots::room(view),
+            _ if view.role == Role::Post || view.role.is_carrier() && view.router.nearest_post().is_some() => {
+                usize::MAX
+            }
             // A sensor cannot tell from a route whether a carrier moves. One that stands still is no further chance.
             _ if !(is_hub || view.neighbours.contains_key(&giver) || view.scheme.is_roaming(view.now)) => 0,
             _ => usize::MAX,
@@ -221,13 +231,15 @@ impl Copies {
         self.orders.push_back(Order::Send(way, Contents::Want(want)));
     }
 
-    pub fn handle_want(&mut self, view: &View, peer: NodeId, want: Want) -> Option<()> {
+    pub fn handle_want(&mut self, view: &View, peer: NodeId, want: Want, known: Vec<PatternName>) -> Option<()> {
         let (partner, cargo, is_full) = (self.partners.get(peer)?, want.cargo, want.is_full);
-        let window = partner.first_link(view)?.bytes_in(WINDOW);
+        let link = partner.first_link(view)?;
+        let is_narrow = link.spare_air.is_narrow() && cargo == Cargo::Readings && partner.hops() > 1;
+        let window = link.bytes_in(if is_narrow { NARROW_WINDOW } else { WINDOW });
         let swap = self.swaps[cargo as usize].get_mut(partner.place(cargo))?;
-        let settled = swap.handle_want(view.now, peer, want)?;
-        self.orders
-            .extend([Order::Give(partner.way(), swap.fill_window(&view.flows, window)), Order::Discard(settled)]);
+        let settled = swap.handle_want(view.now, peer, want, known)?;
+        let lots = swap.fill_window(&view.flows, window);
+        self.orders.extend([Order::Give(partner.way(), lots, swap.known_patterns.clone()), Order::Discard(settled)]);
         if swap.has_requests() {
             self.send_manifest(view, peer, Manifest { cargo, ..Manifest::default() })
         } else {
@@ -283,6 +295,9 @@ impl Copies {
         let swaps = &self.swaps[cargo as usize];
         match cargo {
             Cargo::Urgent => pages::of_urgent(view, partner, swaps),
+            Cargo::Readings if view.crossing_to(peer).is_some() => {
+                pages::of_load(view, partner, swaps, &self.bulletins)
+            }
             Cargo::Readings => pages::of_readings(view, partner, swaps, &self.bulletins)
                 .or_else(|| pages::of_others(view, partner, swaps)),
         }

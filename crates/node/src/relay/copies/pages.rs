@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::{LATE, Reach, Selection};
+use embermesh_routing::{Hop, LATE, Reach, Selection};
 use embermesh_wire::parcel::{Cargo, Key, Listing, MOST_FLOWS_LISTED, Manifest};
 
 use super::manifests::MOST_RANGES_LISTED;
@@ -15,9 +15,12 @@ use crate::flow::{Flow, Held, flows_to};
 use crate::relay::any_post::first_choice;
 use crate::relay::rush::Rush;
 use crate::relay::view::View;
+use crate::relay::ways::is_slow;
 
 /// A search on a connected mesh takes about this long, and makes copies needless.
 const SEARCH_TAKES: Duration = Duration::from_secs(2);
+/// A slow route that was going to last would have brought an urgent piece to its destination by this age.
+const SLOW_ROUTE_TAKES: Duration = Duration::from_secs(30);
 /// Of files, so little is listed at a time that readings can go between, and a partner with little room takes a part.
 const MOST_OTHER_PIECES: usize = 64;
 
@@ -25,8 +28,11 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
     let link = partner.first_link(view)?;
     // On a narrow link these take only the air that first copies leave, and are the only ones that cross the island.
     // Carriers that stand together have the same chances, so there they would gain nothing.
-    let is_for_island =
-        view.role == Role::Sensor && partner.hops() > 1 && link.spare_air.is_narrow() && !view.scheme.is_gathered();
+    let is_for_island = view.role == Role::Sensor
+        && partner.hops() > 1
+        && link.spare_air.is_narrow()
+        && !view.scheme.is_gathered()
+        && partner.is_staying(view.now);
     let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(if is_for_island { 0 } else { link.cost })? };
     let is_free = partner.role != Role::Sensor && !view.talk.is_on_a_modem(link.node);
     let is_out_of_reach = |&post: &NodeId| {
@@ -34,7 +40,7 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
             && view.keyring.is_post(post)
             && view.ways.rushes.to(post, view.now).and_then(Rush::mended_by).is_none_or(|by| by <= view.now)
             && (view.router.route_for(Class::Reading, post).is_none()
-                || (is_free && view.route_on_trial_until(post).is_some()))
+                || (is_free && view.is_passing() && view.router.route(post).is_some_and(is_slow)))
     };
     let is_worth_the_air = |&post: &NodeId| !view.keeps_load_from(partner.role, link.node, post);
     let mut page = Vec::new();
@@ -58,6 +64,19 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
         }
     }
     manifest(Cargo::Readings, page)
+}
+
+/// The part of a carrier's load that is [crossing](View::crossing_to) to `post`.
+pub fn of_load(view: &View, post: &Partner, swaps: &Swaps, bulletins: &Bulletins) -> Option<Manifest> {
+    let entry = |(&id, flow): (&FlowId, &Flow)| {
+        let (waiting, _) = view.waiting_backlog(id, flow)?;
+        let mut pieces = unoffered(post, swaps, id, flow, true).intersection(&waiting).intersection(&flow.active());
+        pieces.remove(0..bulletins.mark(&id));
+        let entry = Entry::of(view, id, flow, &pieces, Selection { min_age: Duration::ZERO, most_depth: u8::MAX })?;
+        // Each flow costs as much as two readings.
+        Some(Entry { worth: pieces.count().min(u8::MAX.into()) as u8, ..entry })
+    };
+    manifest(Cargo::Readings, view.flows.range(flows_to(post.node())).filter_map(entry).collect())
 }
 
 /// Files, and readings for devices, from hub to hub across sensors. Between neighbours they go flow by flow.
@@ -94,33 +113,42 @@ pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manife
 }
 
 pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manifest> {
-    let selection = Selection { min_age: SEARCH_TAKES, most_depth: u8::MAX };
     let entry = |id, flow: &Flow| {
+        let selection = Selection { min_age: listed_after(view, id), most_depth: u8::MAX };
         is_stranded(view, &id)
             .then(|| Entry::of(view, id, flow, &lacked_by(view, partner, swaps, id, flow), selection))?
     };
     manifest(Cargo::Urgent, swaps.search(partner.place(Cargo::Urgent), &view.flows, entry))
 }
 
+/// Between hubs that move, a slow route counts as none, since it seldom outlasts its first use.
 pub fn is_stranded(view: &View, id: &FlowId) -> bool {
     let awaits_meeting = || view.ways.called.get(&first_choice(view, *id)).is_some_and(|&until| until > view.now);
+    let is_frail = |hop: Hop| {
+        let moves = view.role != Role::Sensor && view.scheme.is_roaming(view.now) && !view.scheme.is_gathered();
+        moves && is_slow(hop) && !view.keyring.ends_at(*id, hop.via)
+    };
     id.class.is_urgent()
         && !view.keyring.is_for_me(*id)
-        && view.router.route_of(*id).is_none()
+        && view.router.route_of(*id).is_none_or(is_frail)
         && !awaits_meeting()
         && view.ways.rushes.left_to_issuer_until(*id, view.now).is_none()
 }
 
+fn listed_after(view: &View, id: FlowId) -> Duration {
+    if view.router.route_of(id).is_some() { SLOW_ROUTE_TAKES } else { SEARCH_TAKES }
+}
+
 /// When the next piece of an urgent flow will be old enough to list.
-pub fn ripe_at(view: &View, flow: &Flow) -> Option<Instant> {
-    let ripe_in =
-        |held: &Held| SEARCH_TAKES.checked_sub(view.clock.least_age(held.stamp)).filter(|left| !left.is_zero());
+pub fn ripe_at(view: &View, id: FlowId, flow: &Flow) -> Option<Instant> {
+    let min_age = listed_after(view, id);
+    let ripe_in = |held: &Held| min_age.checked_sub(view.clock.least_age(held.stamp)).filter(|left| !left.is_zero());
     flow.all().rev().map_while(ripe_in).last().map(|left| view.now + left)
 }
 
 pub fn lacked_by(view: &View, partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
-    let pieces = unoffered(partner, swaps, id, flow, false);
-    let is_fit = |held: &&Held| partner.role != Role::Sensor || depots::suits(view, held);
+    let (pieces, has_route) = (unoffered(partner, swaps, id, flow, false), view.router.route_of(id).is_some());
+    let is_fit = |held: &&Held| partner.role != Role::Sensor || !has_route && depots::suits(view, held);
     flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(|&seq| partner.lacks(Key::new(&id, seq))).collect()
 }
 
@@ -140,8 +168,8 @@ fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow, needs_no
 struct Entry {
     id: FlowId,
     pieces: Ranges,
-    /// How many more halvings its newest piece could have had, and still been chosen.
-    margin: u8,
+    /// Usually, how many more halvings its newest piece could have had, and still been chosen.
+    worth: u8,
     bytes_each: u16,
 }
 
@@ -163,7 +191,7 @@ impl Entry {
         Some(Self {
             id,
             pieces: pieces.split_lowest(MOST_RANGES_LISTED),
-            margin: most_depth - depth_of(newest),
+            worth: most_depth - depth_of(newest),
             bytes_each: newest.bytes,
         })
     }
@@ -171,7 +199,7 @@ impl Entry {
 
 fn manifest(cargo: Cargo, mut page: Vec<Entry>) -> Option<Manifest> {
     // The meeting may be too short for all, so those that gain most from a copy go first.
-    page.sort_by_key(|entry| std::cmp::Reverse(entry.margin));
+    page.sort_by_key(|entry| std::cmp::Reverse(entry.worth));
     page.truncate(MOST_FLOWS_LISTED);
     page.sort_by_key(|entry| entry.id);
     let bytes: usize = page.iter().map(|entry| usize::from(entry.bytes_each)).sum();

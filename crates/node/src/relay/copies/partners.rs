@@ -1,6 +1,7 @@
 //! Whom a node swaps copies with. A hub's partners are the sensors that it hears, and the hubs that it reaches
 //! directly or through sensors alone. A sensor's are the hubs that it hears, and the nearest carriers that touch its
-//! island. A hub and a [depot](super::depots) are partners too, for what is urgent.
+//! island. A hub and a [depot](super::depots) are partners too, for what is urgent. So is the post
+//! to which a carrier's load is [crossing](crate::relay::passing).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,10 @@ const CARD_LASTS: Duration = Duration::from_secs(600);
 const DEAREST_CALL: u32 = 120_000;
 /// At each hop, a parcel and its answer may wait for as long as the link needs for so many kB.
 const QUEUED_KB: u64 = 20;
+const QUEUED_IN_A_CROSSING_BYTES: u64 = 60_000;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(60);
+/// Most ways to a carrier change sooner, and a manifest would take their air and bring nothing.
+const STAYING_FROM: Duration = Duration::from_secs(45);
 const MOST_PARTNERS: usize = 256;
 
 pub struct Partner {
@@ -56,7 +60,10 @@ impl Partner {
     /// How long an answer may take while the way is busy.
     pub fn round_trip(&self, view: &View) -> Duration {
         let cost = self.first_link(view).map_or(0, |link| u64::from(link.cost));
-        Duration::from_micros(cost * QUEUED_KB * self.hops() as u64).min(LONGEST_ROUND_TRIP)
+        let along_way = Duration::from_micros(cost * QUEUED_KB * self.hops() as u64);
+        // A crossing's way is only known once an answer has come.
+        let along_route = view.crossing_to(self.node()).map(|hop| hop.airtime(QUEUED_IN_A_CROSSING_BYTES));
+        along_way.max(along_route.unwrap_or_default()).min(LONGEST_ROUND_TRIP)
     }
 
     pub fn may_be_reached(&self, view: &View) -> bool {
@@ -80,6 +87,11 @@ impl Partner {
         self.summary = Some((seen, now + STANDS_FOR));
     }
 
+    /// For a carrier that is known only by its route: whether that has long been the same.
+    pub fn is_staying(&self, now: Instant) -> bool {
+        now - self.heard_at >= STAYING_FROM
+    }
+
     pub fn lacks(&self, key: Key) -> bool {
         self.summary.as_ref().is_some_and(|(seen, _)| !seen.has(key))
     }
@@ -91,6 +103,7 @@ impl Partner {
         };
         match cargo {
             Cargo::Urgent => self.summary.as_ref().is_some_and(|&(_, until)| until > view.now),
+            Cargo::Readings if view.crossing_to(self.node()).is_some() => true,
             // Waits drift, so a card that has not been renewed stops being worth acting on.
             Cargo::Readings if view.neighbours.contains_key(&self.node()) && !view.scheme.is_gathered() => {
                 view.now - self.heard_at < CARD_LASTS
@@ -143,6 +156,9 @@ impl Partners {
     /// The route to a hub has come or changed. Returns whether the hub is a partner.
     pub fn handle_route(&mut self, view: &View, hub: NodeId, hop: Hop) -> bool {
         let way = way_to(view, hub, hop.via);
+        if view.crossing_to(hub).is_some() {
+            return self.reach(view, &way, Role::Post).is_some();
+        }
         if view.role != Role::Sensor {
             if self.get(hub).is_some_and(|partner| partner.is_silent) {
                 self.follow(&way);

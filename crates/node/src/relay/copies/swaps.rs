@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Backoff, FlowId, Instant, NodeId, Ranges};
+use embermesh_wire::PatternName;
 use embermesh_wire::parcel::{Lot, Manifest, Want};
 
 use super::search::Search;
@@ -33,6 +34,8 @@ pub struct Swap {
     listed: Vec<Lot>,
     requested: VecDeque<Lot>,
     sent: Vec<Lot>,
+    /// Those that it has of the requested flows.
+    pub known_patterns: Vec<PatternName>,
     /// Who owes a want list, and for which manifest.
     awaited: Option<NodeId>,
     serial: u8,
@@ -78,7 +81,7 @@ impl Swap {
     }
 
     /// Returns the lots that it calls settled, or `None` if it is not the answer that is awaited.
-    pub fn handle_want(&mut self, now: Instant, peer: NodeId, want: Want) -> Option<Vec<Lot>> {
+    pub fn handle_want(&mut self, now: Instant, peer: NodeId, want: Want, known: Vec<PatternName>) -> Option<Vec<Lot>> {
         self.awaited.filter(|&awaited| awaited == peer)?;
         if want.serial != self.serial {
             self.late_wants = self.late_wants.saturating_add(1);
@@ -92,6 +95,9 @@ impl Swap {
         };
         let requested: Vec<Lot> = want.pieces.0.into_iter().filter_map(as_listed).collect();
         self.sent.clear();
+        if self.requested.is_empty() {
+            self.known_patterns = known;
+        }
         if want.is_full {
             self.abandon();
         }
