@@ -20,9 +20,14 @@ pub struct Forecast {
     /// The latest first, in both.
     wakes: VecDeque<Instant>,
     sizes: VecDeque<usize>,
+    began_at: Instant,
 }
 
 impl Forecast {
+    pub fn new(now: Instant) -> Self {
+        Self { began_at: now, ..Self::default() }
+    }
+
     pub fn handle_pulled(&mut self, bytes: usize, now: Instant) {
         match self.wakes.front().zip(self.sizes.front_mut()) {
             _ if bytes == 0 => {}
@@ -73,7 +78,7 @@ impl Forecast {
 
     /// The usual time between wakes, or the time since the last if that is longer.
     pub fn lull(&self, now: Instant) -> Duration {
-        let (Some(&last), Some(&first)) = (self.wakes.front(), self.wakes.back()) else { return Duration::ZERO };
+        let (Some(&last), Some(&first)) = (self.wakes.front(), self.wakes.back()) else { return now - self.began_at };
         ((last - first) / self.wakes.len() as u32).max(now - last)
     }
 }
@@ -94,6 +99,13 @@ mod tests {
         assert_eq!(next_beat(&[10, 40, 47, 70, 73], 74), Some(100));
         assert_eq!(next_beat(&[10, 40, 70], 101), Some(130));
         assert_eq!(next_beat(&[10, 40, 70], 131), None);
+    }
+
+    /// It would otherwise book a turn every few seconds for ever.
+    #[test]
+    fn a_meeting_that_has_never_had_a_record_is_in_a_lull() {
+        let [began_at, now] = [10, 100].map(|seconds| Instant::ZERO + Duration::from_secs(seconds));
+        assert_eq!(Forecast::new(began_at).lull(now), Duration::from_secs(90));
     }
 
     #[test]

@@ -189,7 +189,7 @@ impl Child {
             owes_receipt: false,
             wish: None,
             hushed: None,
-            forecast: Forecast::default(),
+            forecast: Forecast::new(station.now),
             vigil: Vigil::new(station.now),
         }
     }
@@ -218,6 +218,11 @@ impl Child {
         } else {
             self.acknowledged_until
         }
+    }
+
+    /// Whether its last data went without a turn.
+    pub fn was_bold(&self) -> bool {
+        self.was_bold
     }
 
     /// See [`Meeting::take_trials`].

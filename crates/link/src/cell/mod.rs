@@ -78,6 +78,8 @@ pub struct Cell {
     /// Its last lent turn was too short for the call that was due.
     was_cramped: bool,
     joins_reviewed_at: Instant,
+    /// When its depth last rose.
+    worsened_at: Instant,
     rolled_at: Instant,
     /// When the radio last heard anything.
     heard_at: Instant,
@@ -135,6 +137,7 @@ impl Cell {
             borrows_until: now,
             was_cramped: false,
             joins_reviewed_at: now,
+            worsened_at: now,
             rolled_at: now,
             heard_at: now,
             deadline: now,

@@ -263,7 +263,8 @@ impl Cell {
     fn follow_price(&mut self, peer: NodeId) {
         if let Some((child, neighbour)) = self.children.get_mut(&peer).zip(self.neighbours.all.get_mut(&peer)) {
             let load = self.station.crowding();
-            child.take_trials().into_iter().for_each(|trial| neighbour.reception.count_trial(trial, load));
+            let was_in_turn = !child.was_bold();
+            child.take_trials().into_iter().for_each(|trial| neighbour.reception.count_trial(trial, was_in_turn, load));
         }
         let cost = self.cost_to(peer);
         if let Some(met) = self.meetings.get_mut(&peer).filter(|met| met.cost != cost) {

@@ -74,8 +74,10 @@ impl Cell {
         }
         // It would tell others that it has no route just as it gets one.
         let beacon_at = if self.is_joining() && self.station.role == Role::Sensor { NEVER } else { self.beacons.due() };
-        let beacon_at = self.await_lull(beacon_at).min(self.seeks_second_disk_at(duty, source));
-        let (beacon_at, lender) = (self.hold_beacon(beacon_at), self.lender().filter(|_| !self.parent.has_tail()));
+        let lender = self.lender().filter(|_| !self.parent.has_tail());
+        // A relay that borrows would ask for a turn at each lull that it expected.
+        let beacon_at = if lender.is_some() { beacon_at } else { self.await_lull(beacon_at) };
+        let beacon_at = self.hold_beacon(beacon_at.min(self.seeks_second_disk_at(duty, source)));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
         self.parent.follow_backlog(backlog, self.children.values().any(Child::is_pressed), &self.station);
@@ -242,6 +244,7 @@ impl Cell {
         let depth = if self.station.role == Role::Post { 0 } else { hops.unwrap_or(CUT_OFF) };
         let former = std::mem::replace(&mut self.depth, depth);
         self.neighbours.has_changed |= depth != former;
+        self.worsened_at = if depth > former { self.station.now } else { self.worsened_at };
         if depth == CUT_OFF && former != CUT_OFF {
             self.neighbours.doubt_routes(former, &self.station);
         }

@@ -47,7 +47,7 @@ impl Planner<'_> {
             * u32::from(self.common.tuning.engine == Engine::Rounds);
         let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
         (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_receipt_asked_for(flow))
-            .then(|| Patience::within(by_air.min(by_lifetime).min(by_period.max(Patience::USUAL.span()))))
+            .then(|| Patience::within(by_air.min(Patience::USUAL.span()).max(by_period).min(by_lifetime)))
     }
 
     /// About how far apart a source's readings are. A flow that has been emptied is forgotten, but its numbers go on from the start.

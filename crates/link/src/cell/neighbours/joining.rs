@@ -24,6 +24,8 @@ const CARRIERS_CROWD: u32 = 16;
 const SPARE_UNTIL: f32 = 0.4;
 /// A route over clear links is left only for one that saves one part in this many.
 const SAVED_PART: Depth = 4;
+/// In frames.
+const SHORTCUTS_APART: u32 = 32;
 /// A join that has been put off is considered again after this long.
 const REVIEW: Duration = Duration::from_secs(10);
 
@@ -53,6 +55,7 @@ impl Cell {
         let may_bridge = self.station.timing.frame() <= LAG
             && !self.neighbours.are_dense()
             && self.neighbours.all.values().any(|it| it.role.is_carrier());
+        let shortcuts_from = self.shortcuts_from(has_dear_uplink);
         let is_timely = |it: &Neighbour| match depth.saturating_sub(it.depth_offered()) {
             _ if it.role != Role::Sensor => true,
             _ if may_bridge && !is_dear(it) => true,
@@ -60,6 +63,7 @@ impl Cell {
             0 => !is_dear(it) || self.meetings.is_empty() || source.is_worth_a_meeting(it.party.node, &it.banner),
             _ if depth == CUT_OFF => true,
             1 if is_dear(it) => false,
+            _ if now < shortcuts_from => false,
             // The neighbour that saves a hop is the likeliest to be at the end of a faint link.
             hops => has_dear_uplink || hops >= depth / SAVED_PART && (hops > 2 || it.reception.is_clear()),
         };
@@ -102,6 +106,17 @@ impl Cell {
         }
         attempt.into_iter().for_each(|node| _ = self.children.remove(&node));
         best.into_iter().for_each(|node| self.join(node));
+    }
+
+    /// When it may next join a sensor only to shorten its route. Each parent that it has doubles the wait, and a route that has
+    /// worsened further on is first given time to be mended there.
+    fn shortcuts_from(&self, has_dear_uplink: bool) -> Instant {
+        let opened = || self.children.keys().filter_map(|node| Some(self.meetings.get(node)?.opened_at));
+        let since = opened().chain((!has_dear_uplink).then_some(self.worsened_at)).max().unwrap_or_default();
+        let frame = self.station.timing.frame();
+        since
+            + (frame * SHORTCUTS_APART + self.channel.time_to_earn(frame))
+                * (1 << opened().count().min(MOST_DOUBLINGS.into()))
     }
 
     /// Notes that a join or a meeting has failed.

@@ -18,7 +18,9 @@ const LOSSES: [f32; 3] = [0.08, 0.5, 0.85];
 const HOPS: [u8; 3] = [1, 3, 6];
 /// About how many others a datagram meets on an idle channel, and what a full one adds to that. Most are hidden from this node.
 const LEAST_COLLIDING: f32 = 0.03;
-const COLLIDING: f32 = 1.8;
+const COLLIDING_IN_TURN: f32 = 0.6;
+const CALLS_COLLIDING: f32 = 0.9;
+const COLLIDING_UNASKED: f32 = 1.8;
 /// These are logarithms of odds. The bounds keep a long past from hiding a change.
 const DEARER_FROM: f32 = 2.5;
 const CHEAPER_BELOW: f32 = -1.0;
@@ -35,6 +37,8 @@ pub struct Reception {
     /// The logarithm of the odds for each grade, against the one before it.
     odds: [f32; 2],
     grade: usize,
+    /// This node has sent frames across it.
+    is_tried: bool,
 }
 
 impl Reception {
@@ -45,18 +49,26 @@ impl Reception {
         let bytes = (bytes as u64 + Channel::FRAMING_BYTES) as f32;
         (self.heard, self.missed) = (self.heard * kept + 1.0, self.missed * kept + missed as f32);
         self.bytes = self.bytes * kept + bytes;
-        (0..missed).for_each(|_| self.weigh(self.bytes / self.heard, false, load));
-        self.weigh(bytes, true, load);
+        // Calls are mostly short, and would clear a link as soon as the frames that failed on it had gone another way.
+        if !self.is_tried || self.grade == 0 {
+            (0..missed).for_each(|_| self.weigh(self.bytes / self.heard, false, CALLS_COLLIDING * share(load)));
+            self.weigh(bytes, true, 0.0);
+        }
     }
 
     /// A frame of this node's has been answered or given up. Either it or its answer may have been lost.
-    pub fn count_trial(&mut self, trial: Trial, load: u32) {
+    pub fn count_trial(&mut self, trial: Trial, was_in_turn: bool, load: u32) {
+        self.is_tried = true;
         let bytes = trial.bytes + FRAME_OVERHEAD + PLAIN_CALL_BYTES + 2 * Channel::FRAMING_BYTES as usize;
-        self.weigh(bytes as f32, trial.has_arrived, load);
+        self.weigh(
+            bytes as f32,
+            trial.has_arrived,
+            share(load) * if was_in_turn { COLLIDING_IN_TURN } else { COLLIDING_UNASKED },
+        );
     }
 
-    fn weigh(&mut self, bytes: f32, has_arrived: bool, load: u32) {
-        let spared = (-LEAST_COLLIDING - COLLIDING * load as f32 / 1000.0).exp();
+    fn weigh(&mut self, bytes: f32, has_arrived: bool, colliding: f32) {
+        let spared = (-LEAST_COLLIDING - colliding).exp();
         let likelihoods = LOSSES.map(|loss| {
             let arriving = spared * (1.0 - loss).powf(bytes / FULL_BYTES);
             if has_arrived { arriving } else { 1.0 - arriving }
@@ -93,6 +105,10 @@ impl Reception {
     }
 }
 
+fn share(load: u32) -> f32 {
+    load as f32 / 1000.0
+}
+
 /// Microseconds of airtime to get 1,000 bytes across, if no frame is lost.
 pub fn clean_cost(timing: &Timing) -> u32 {
     let exchange = timing.frame() + timing.airtime(PLAIN_CALL_BYTES);
@@ -106,7 +122,8 @@ mod tests {
     /// The price after 100 frames of so many bytes, of which the last few in each ten are lost.
     fn hops(bytes: usize, lost_in_ten: usize, load: u32) -> u8 {
         let mut reception = Reception::default();
-        (0..100).for_each(|n| reception.count_trial(Trial { bytes, has_arrived: n % 10 < 10 - lost_in_ten }, load));
+        (0..100)
+            .for_each(|n| reception.count_trial(Trial { bytes, has_arrived: n % 10 < 10 - lost_in_ten }, true, load));
         reception.hops()
     }
 
@@ -114,5 +131,12 @@ mod tests {
     fn the_same_losses_raise_the_price_only_where_collisions_do_not_explain_them() {
         assert_eq!([1, 5, 9].map(|lost| hops(200, lost, 50)), [1, 3, 6]);
         assert_eq!([50, 600].map(|load| hops(40, 3, load)), [3, 1]);
+    }
+
+    #[test]
+    fn frames_that_had_no_turn_may_collide_more_often() {
+        let mut reception = Reception::default();
+        (0..100).for_each(|n| reception.count_trial(Trial { bytes: 40, has_arrived: n % 2 == 0 }, false, 400));
+        assert_eq!([reception.hops(), hops(40, 5, 400)], [1, 3]);
     }
 }

@@ -28,8 +28,8 @@ const LEAST_LENT_FRAMES: usize = 3;
 /// No radio is busy for more than this share of a round and its gap. Knocks may fill this share of the gap.
 const MOST_BUSY: f64 = 0.87;
 const GAP_BUSY: f64 = 0.5;
-/// A turn that is lent has some silences of its own.
-const LENT_BUSY: f64 = 0.94;
+/// A turn that is lent has silences of its own, and frames that its lender does not hear.
+const LENT_BUSY: f64 = 0.7;
 
 /// All that one child has coming.
 #[derive(Clone, Copy, Debug)]
