@@ -74,3 +74,12 @@ def test_a_camp_on_lora_saturates_no_radio_at_any_timing(tmp_path):
         assert "Routing copies" in said and broken <= {"A path", "No radio"}, said
         if "No radio" in broken:
             raise BugShows(f"a radio is saturated at timing {timing}")
+
+
+@pytest.mark.xfail(reason="an open bug", raises=BugShows)
+@pytest.mark.parametrize("seed", [51, 66], ids=["a road", "a post that has been away"])
+def test_a_full_mesh_at_one_percent_does_not_collapse_in_rounds(seed, tmp_path, monkeypatch):
+    monkeypatch.setenv("EMBERMESH_ENGINE", "rounds")
+    is_sound, line = simulate("busy", seed, tmp_path)
+    if not is_sound:
+        raise BugShows(line)

@@ -153,7 +153,7 @@ impl Cell {
     fn expect_neighbours(&mut self) {
         let frame = self.station.timing.frame();
         self.neighbours.all_heard_by =
-            self.station.now + 3 * cut_off_pause(&self.station) + self.channel.time_to_earn(4 * frame);
+            self.station.now + 6 * cut_off_pause(&self.station) + self.channel.time_to_earn(4 * frame);
     }
 
     /// Tells the caller of a meeting that has begun on one side, and that any former one is over.
@@ -184,6 +184,7 @@ impl Cell {
     fn announce_end(&mut self, peer: NodeId) {
         if self.meetings.remove(&peer).is_some() {
             tracing::debug!(%peer, "parted");
+            self.neighbours.residents.remove(&peer);
             self.events.push_back(Event::Down { peer });
         }
         self.neighbours.has_changed = true;

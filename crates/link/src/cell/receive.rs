@@ -11,7 +11,7 @@ use super::Cell;
 use super::parent::ROUND;
 use crate::ip::FEW;
 use crate::wire::CAST;
-use crate::{Event, Lane};
+use crate::{Event, Lane, MAX_PEERS};
 
 /// In thousandths of the time. Cells that cannot all hear each other lose most of what they send beyond this load.
 const FULL: u32 = 600;
@@ -21,6 +21,8 @@ const HIDDEN_HUBS: u32 = 3;
 /// While a hub is being joined, the sensors around it leave it the air for so many frames after each step. Those who cannot hear
 /// it would drown its calls, and with them the routes that they are waiting for.
 const JOINS_STEP: u32 = 14;
+/// Around a hub of few children, nobody who is out of its reach hears so many of them. Second disks then come first.
+const MANY_JOINERS: usize = 4;
 
 impl Cell {
     /// Takes any bytes at all.
@@ -131,8 +133,12 @@ impl Cell {
             if self.station.role == Role::Post && join.failures == IGNORED_KNOCKS && self.crowd() <= FEW {
                 self.answer_with_beacon();
             }
-            if self.neighbours.sought == Some((to, now)) && now < self.neighbours.expects_route_until {
-                self.station.give_way(self.station.timing.frame() * JOINS_STEP);
+            if self.neighbours.sought == Some((to, now)) {
+                if self.neighbours.joiners.len() < MANY_JOINERS {
+                    self.neighbours.joiners.insert(node);
+                } else if now < self.neighbours.expects_route_until {
+                    self.station.give_way(self.station.timing.frame() * JOINS_STEP);
+                }
             }
             // A join takes several steps, each of which needs a gap.
             self.station.backlog_heard_at = Some(now);
@@ -161,6 +167,7 @@ impl Cell {
         if call.depth != CUT_OFF && self.depth != CUT_OFF {
             // Those who have routes seldom beacon, so they can be long in hearing each other.
             self.neighbours.all.entry(node).and_modify(|it| it.arrived_at = Instant::ZERO);
+            self.neighbours.residents.extend((self.neighbours.residents.len() < MAX_PEERS).then_some(node));
         }
         self.speaker = Some(node);
         call.certificate.iter().for_each(|bytes| self.neighbours.hear_certificate(node, bytes, &self.identity));
@@ -168,7 +175,7 @@ impl Cell {
             self.keep_out_of_round(call);
         }
         self.station.hear_round(call.round(&self.station.timing));
-        if matches!(call.role, Role::Post | Role::Truck) && call.welcomes.len() > 1 {
+        if matches!(call.role, Role::Post | Role::Truck) && call.welcomes.len() > 1 && call.terms.crowd.get() > FEW {
             self.station.give_way(self.station.timing.frame() * JOINS_STEP);
         }
         if !call.welcomes.is_empty() {

@@ -17,7 +17,7 @@ mod lull;
 pub mod price;
 mod standby;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -111,6 +111,10 @@ pub struct Neighbours {
     pub expects_route_until: Instant,
     /// A start, or a route that comes or goes, makes neighbours speak that were there all along. They will have by then.
     pub all_heard_by: Instant,
+    /// Those that were there all along. Only the end of a meeting shows that one comes and goes, and no silence does.
+    pub residents: BTreeSet<NodeId>,
+    /// The first few that have been heard to join a hub.
+    pub joiners: BTreeSet<NodeId>,
 }
 
 impl Neighbours {
@@ -163,8 +167,12 @@ impl Neighbours {
         if now > neighbour.heard_at + SHORT_SILENCE.max(neighbour.interval * 9 / 4) {
             neighbour.came_at = now;
         }
-        if now > neighbour.heard_at + neighbour.interval * MISSED_WHILE_AWAY && now > self.all_heard_by {
+        let has_been_away =
+            now > neighbour.heard_at + neighbour.interval * MISSED_WHILE_AWAY && now > self.all_heard_by;
+        if has_been_away && !self.residents.contains(&party.node) {
             neighbour.arrived_at = now;
+        } else if neighbour.arrived_at == Instant::ZERO && self.residents.len() < MAX_PEERS {
+            self.residents.insert(party.node);
         }
         if !neighbour.is_fresh(now) {
             (neighbour.heard_since, neighbour.interval, neighbour.counter) = (now, interval, None);
