@@ -24,6 +24,20 @@ The problem: a sensor without Linux, on the mesh's own wire, with the mesh's pro
 - A few long-lived records among many notes took a page each, and filled a small store. The log now carries sparse cargo along.
 - Every change that lets a parent leave a frame unanswered costs a leaf a period for each call. `leaves::readings_alerts_and_a_burst_of_tasks_cross_two_sensors_in_time` shows that.
 
+- A skip was written, and the reset that followed took the event that told of it. Unread skips are now in the books.
+- A leaf took its date from a hello that had waited 15 s, and its post then never agreed with it. It now asks for a fresh one.
+- A relay's `Pace::is_in_rounds` stayed false in a quiet meeting, so it reported nobody behind it and lookups passed it over. This mend also applies to meshes without leaves.
+
+## The search
+
+It was tuned on the first 4,000 seeds from 20,000,000,000. [The figures](../docs/figures.md#a-leaf) are of others. These still fail, at the timings of this writing:
+
+| seed | what happens | a way to mend it |
+| --- | --- | --- |
+| 20000100240, and eight more | A former parent keeps its spare. The post held back the receipt, and then gave it only to the leaf. | Have a relay ask about a parted leaf's spares, or the leaf pass a signed receipt on. |
+| 20000101159 | More tasks are in doubt than the leaf has memory for, so their giver offers the rest for ever. The other seed of that symptom was not shrunk. | Refuse offers of tasks that follow a held one, so that the giver backs off. |
+| 20000103420 | The leaf is erased and then the issuer. The issuer's new tasks never run. The cause was not traced: the leaf asks about one held task at a time, and the old start's come first. | Ask about each start's first task. |
+
 ## The size
 
 The first build took 407 kB. Compact SHA-2 and AES, and a `core` built for size, made that 341 kB. The target of 200 kB is far off. The rest, by rough count of symbols:
@@ -41,7 +55,9 @@ The first build took 407 kB. Compact SHA-2 and AES, and a `core` built for size,
   Use one version of each cipher, and write the two Noise patterns without `snow` (about 25 kB). Count time in microseconds where `Duration` brings wide arithmetic. Those would give about 260 kB.
 - **RAM** has been measured, and not bounded. The stack's 18 kB are mostly a few large frames, into which much was inlined.
 - **No real board.** The nRF52840 example has only been compiled, and no firmware drives an SX126x through `phy`.
-- **Packing,** so a day fits 256 KiB only with bodies of up to about 50 bytes.
+- **Packing,** so a day fits 256 KiB only with bodies of up to about 45 bytes.
 - `run`, `survey` and the console do not know leaves: the last two take one for a sensor.
 - The fault search draws no rollback of a leaf's flash, no change of keys and no groups. Scripted tests cover the last two.
 - A parent that sleeps cannot serve a leaf.
+- Leaves have been played in cells of up to twelve, and never under a duty cycle of 1%.
+- `.ci/bare-metal test` took about two minutes with one of its builds cold, on a busy machine. Its tests take 20 s. A run with nothing built has not been timed.

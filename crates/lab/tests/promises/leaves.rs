@@ -213,3 +213,32 @@ fn a_skip_outlasts_a_reset_and_a_stale_hello_gives_no_date() {
         assert_eq!(Case::from_script(&script, rounds().tuning).unwrap().symptoms(), [], "case {name}");
     }
 }
+
+#[test]
+fn a_sensor_that_cannot_know_a_leaf_has_its_message_reported_expired() {
+    let mut mesh = chain(&[Post, Sensor]);
+    let sent = mesh.send(2, 3, Class::Reading, b"41 C", 60.0).unwrap();
+    mesh.run_for(900.0);
+    assert_eq!((mesh.outcomes(sent), mesh.holdings(2)), (vec![Outcome::Overdue, Outcome::Expired], vec![]));
+}
+
+#[test]
+fn tasks_that_wait_for_an_absent_leaf_all_run_or_are_refused_at_once() {
+    let mut mesh = chain(&[Post]);
+    mesh.cut(1, 2);
+    let lifetimes = (0..120).map(|number| if number % 2 == 0 { HOUR_S } else { DAY_S + 5000.0 * f64::from(number) });
+    let sent = Vec::from_iter(lifetimes.map(|lifetime_s| mesh.send(1, 2, Class::Task, b"open", lifetime_s)));
+    mesh.connect(1, 2);
+    mesh.run_for(900.0);
+    for task in sent {
+        match task {
+            Ok(task) => assert_eq!(mesh.outcomes(task), [Outcome::Delivered]),
+            Err(refusal) => assert_eq!(refusal, Refusal::TooManyUnsettled),
+        }
+    }
+}
+
+#[test]
+fn the_shipped_scenario_keeps_every_promise() {
+    delivers_all(Workload::load("../../scenarios/leaves.toml".as_ref()).unwrap(), None);
+}
