@@ -6,6 +6,7 @@
 //!
 //! A parcel is the exception. The nodes on its way store nothing, so it only *names* the patterns that its addressee has.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Role, Wire, wire_struct};
