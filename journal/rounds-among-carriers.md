@@ -71,6 +71,9 @@ and sparse islands meet all their links.
 - **No bookings at carriers below 70 children** cost that pass a quarter.
 - **Leaving a turn unused while another cell has the floor,** as RTS and CTS would, slowed two hops by a sixth.
 - **Rounds of 6 frames** in place of 12 shortened no wait.
+- **Carriers that reply at once,** as sensors do, gave 193 s for readings and 110 s for tasks on the short days, against 194 s and 100 s. Contention with that node gave 191 s and 67 s.
+- **Shorter gaps, bursts of 15 frames, no intake rule and narrower windows** each moved four hops by 7% or less. So did letting a relay of two children give a burst to one that has
+  not just spoken. All five together gave 89 to 99 s against 103 to 105 s. They were left out, since their cost to alerts on full roads was not measured.
 - **Pacing talk by real airtime,** narrower windows and no allowance for turns in the node's timers were tried together. The result was within the noise, and they were left out.
 
 The first switches are in `experiments/rounds-among-carriers.patch`.
