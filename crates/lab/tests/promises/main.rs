@@ -53,6 +53,7 @@ mod restores;
 mod rounds;
 mod rounds_in_cells;
 mod rounds_in_trees;
+mod rounds_when_calm;
 mod saving_power;
 mod served;
 mod shuffled_retries;

@@ -13,7 +13,7 @@ use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
 const POST: NodeId = NodeId(1);
 
 /// The first place is the post's. Each sensor sends a reading every 30 s, and hears those within `reach`.
-fn mesh(places: &[(i32, i32)], reach: f64, sending_s: f64) -> Workload {
+pub fn mesh(places: &[(i32, i32)], reach: f64, sending_s: f64) -> Workload {
     let roles = Vec::from_iter((0..places.len()).map(|index| if index == 0 { Role::Post } else { Role::Sensor }));
     let (duration_s, nodes) = (sending_s + 600.0, || (1..).map(NodeId).zip(places));
     let pairs = nodes().flat_map(|one| nodes().map(move |other| (one, other)));
@@ -44,7 +44,7 @@ fn mesh(places: &[(i32, i32)], reach: f64, sending_s: f64) -> Workload {
 }
 
 /// Every message must arrive. Returns the waits of those that are accepted from `from_s` on, the shortest first.
-fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
+pub fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
     play(workload, from_s).0
 }
 
