@@ -72,7 +72,7 @@ These seeds were not used for tuning. Both engines ran on the same build, which 
 | its cold start, median | 12 and 21 s | 7 and 3 s |
 | road of 12, three seeds: p99 | 7.3, 14.2 and 4.6 s | 6.9, 9.8 and 4.4 s |
 | 400 ms of jitter, p99: camp of 44, star of 24, grid of 30 | 2.4, 15 and 19 s | 27, 25 and 17 s |
-| 20 ms of jitter, p99: star and camp of 90, grid of 48 | 4.3, 4.9 and 23 s | |
+| 20 ms of jitter, p99: star and camp of 90, grid of 48, and a star of 540 at 50 kbit/s | 4.3, 4.9, 23 and 12 s | |
 | `light.py`, 30 seeds from 7001 | 22 kept, 7 late, and 1 saturated a radio | keeps 3 of those 8 |
 | at ten times the load, two seeds, the slowest alert a hop: road of 6, grid of 24 | 8 and 8 s; 35 and 18 s | |
 
