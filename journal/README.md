@@ -85,6 +85,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Why copy pressure takes more air than in 0.3.0](copy-pressure-spread.md)
 - [Copy pressure: the changes, together](copy-pressure-together.md)
 - [Copy pressure: every second of the post's channel](copy-pressure-accounted.md)
+- [Copy pressure: the tail waited behind links that had gone](copy-pressure-dead-links.md)
 - [A handshake that one end has forgotten](forgotten-handshakes.md)
 - [Devices that are far away, or off the sender's tracks](far-devices.md)
 - [A reading's first copies go anywhere](first-copies-go-anywhere.md)

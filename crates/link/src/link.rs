@@ -271,6 +271,12 @@ impl Link {
         self.ip.expect_queues(now);
     }
 
+    /// Messages wait for a peer on an IP radio, which may move out of range at any moment. For the next few seconds, it is
+    /// probed after a moment's silence.
+    pub fn wait_on(&mut self, peer: NodeId, now: Instant) {
+        self.ip.wait_on(peer, now);
+    }
+
     /// A watched peer is probed sooner when it falls silent. The watch ends with the meeting.
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         self.ip.watch(peer, watched);

@@ -33,6 +33,7 @@ pub enum LinkCall {
     /// The same for as long as its haste allows if the channel is contested, and otherwise it goes at once.
     Ride(NodeId, Lane, Haste),
     Watch(NodeId, bool),
+    WaitOn(NodeId),
     ExpectQueues,
     /// The peer is probed if its present silence lasts this long.
     Check(NodeId, Duration),

@@ -45,6 +45,7 @@ pub fn haste_of(record: &Record, lane: Lane) -> Haste {
         (Record::Query(_) | Record::GoAhead { .. } | Record::Parcel(_), _) | (Record::Answer(_), Lane::Normal) => {
             Haste::Awaited
         }
+        (Record::AskForInventory(_) | Record::Inventory(_), _) => Haste::Awaited,
         _ => usual_haste(lane),
     }
 }

@@ -16,6 +16,7 @@ mod decrees;
 mod errand;
 mod health;
 mod hello;
+mod inventory;
 mod kind;
 mod leaf;
 #[cfg(feature = "std")]
@@ -45,6 +46,7 @@ pub use errand::Errand;
 pub use health::health_in;
 pub use health::{Checkup, Figures, HEALTH_KIND};
 pub use hello::{Card, Hello, Traits};
+pub use inventory::Inventory;
 pub use kind::RecordKind;
 pub use leaf::{LEAFS_SPANS, leaf_takes};
 #[cfg(feature = "std")]

@@ -10,8 +10,8 @@ use embermesh_trust::{Decree, Generations, RevocationPage};
 use crate::object::{CharterTalk, KeepingTalk, PartTalk, ShortName, Symbols};
 use crate::parcel::Parcel;
 use crate::{
-    Answer, Checkup, DecreeSums, Hello, Offer, PageName, PageOffer, Patience, Query, Queue, Reservation, RunHeader,
-    SharedNotice,
+    Answer, Checkup, DecreeSums, Hello, Inventory, Offer, PageName, PageOffer, Patience, Query, Queue, Reservation,
+    RunHeader, SharedNotice,
 };
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
@@ -100,6 +100,9 @@ pub enum Record {
         device: NodeId,
         hops: u8,
     },
+    /// Passed toward this post.
+    AskForInventory(NodeId),
+    Inventory(Box<Inventory>),
     Charter(CharterTalk),
     Parts {
         object: ShortName,
@@ -137,6 +140,8 @@ wire_enum!(Record {
     160 => PatientRun { header, patience },
     178 => Reserve(reservation),
     179 => Reserved { bytes, good_for_ms },
+    190 => AskForInventory(post),
+    191 => Inventory(inventory),
     210 => Charter(talk),
     211 => Parts { object, talk },
     212 => Symbols(symbols),
@@ -191,6 +196,7 @@ impl Record {
     pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
         let ranges = match self {
             Self::Notice(notice) => notice.0.most_ranges(),
+            Self::Inventory(inventory) => inventory.most_ranges(),
             Self::Parcel(parcel) => parcel.notice().map_or(0, |notice| notice.0.most_ranges()),
             Self::Offer(Offer { pieces, .. }) | Self::Query(Query { pieces, .. }) | Self::GoAhead { pieces, .. } => {
                 pieces.iter().len()

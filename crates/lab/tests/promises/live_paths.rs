@@ -250,8 +250,8 @@ fn a_spare_waits_for_its_source_only_in_a_swarm_and_never_beyond_the_promise() {
     assert!(on_patrol_s < 5.0 && (50.0..62.0).contains(&in_a_swarm_s), "{on_patrol_s}, {in_a_swarm_s}");
 }
 
-/// Sensor 2 is passed by 16 drones, and then takes a `backlog` of readings alone. It has just got a route to post 1 through truck 3.
-fn source_as_a_rush_begins(backlog: usize) -> (Harness, Vec<MessageId>) {
+/// Sensor 2 is passed by 16 drones, and then takes a `backlog` of readings alone. Truck 3 meets post 1.
+fn source_in_a_swarm(backlog: usize) -> (Harness, Vec<MessageId>) {
     let mut mesh = Harness::unpacked(&[vec![Role::Post, Role::Sensor, Role::Truck], vec![Role::Drone; 16]].concat());
     for drone in 4..20 {
         mesh.connect(2, drone);
@@ -262,6 +262,11 @@ fn source_as_a_rush_begins(backlog: usize) -> (Harness, Vec<MessageId>) {
     mesh.run_for(20.0);
     let sent = (0..backlog).map(|_| mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
     mesh.run_for(60.0);
+    (mesh, sent)
+}
+
+fn source_as_a_rush_begins(backlog: usize) -> (Harness, Vec<MessageId>) {
+    let (mut mesh, sent) = source_in_a_swarm(backlog);
     mesh.connect(2, 3);
     (mesh, sent)
 }
@@ -281,6 +286,31 @@ fn a_fresh_reading_passes_its_backlog_in_a_rush_on_a_fast_radio() {
     delay_s(&mut mesh, fresh, 60.0).unwrap();
     let ahead = mesh.delivered(1).len();
     assert!(ahead < 4000, "{ahead} came first");
+}
+
+#[test]
+fn in_a_rush_a_source_sends_only_what_the_post_lacks_and_the_newest_first() {
+    let (post, sensor, truck, drone, stray) = (1, 2, 3, 4, 5);
+    let (mut mesh, carried) = source_in_a_swarm(200);
+    let pass = |mesh: &mut Harness, carrier| {
+        mesh.connect(sensor, carrier);
+        mesh.run_for(15.0);
+        mesh.cut(sensor, carrier);
+        mesh.run_for(15.0);
+    };
+    pass(&mut mesh, drone);
+    let left: Vec<_> = (0..500).map(|_| mesh.send(sensor, post, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
+    pass(&mut mesh, stray);
+    mesh.connect(drone, post);
+    assert!(mesh.run_until(60.0, |mesh| mesh.delivered(post).len() == carried.len()));
+    mesh.cut(drone, post);
+    mesh.run_for(20.0);
+    mesh.connect(sensor, truck);
+    assert!(mesh.run_until(20.0, |mesh| mesh.delivered(post).len() == carried.len() + left.len()));
+    let relayed = mesh.status(truck).counters.pieces_received as usize;
+    assert!(relayed < left.len() + carried.len() / 2, "{relayed} went to the truck");
+    assert!(left[400..].contains(&mesh.delivered(post)[carried.len()]));
+    assert!(mesh.run_until(90.0, |mesh| mesh.holdings(sensor).is_empty()), "the source has had no receipt");
 }
 
 /// Drone 3 has sensor 2's reading. In each round it passes 16 other drones, and then spends 40 s beside truck 4, which

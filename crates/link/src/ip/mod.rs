@@ -169,6 +169,12 @@ impl IpLink {
         self.radios.iter_mut().for_each(|radio| radio.expect_queues(now));
     }
 
+    pub fn wait_on(&mut self, peer: NodeId, now: Instant) {
+        if self.peers.get_mut(&peer).is_some_and(|known| known.wait_on(now)) {
+            self.plan(peer);
+        }
+    }
+
     pub fn watch(&mut self, peer: NodeId, watched: bool) {
         if let Some(known) = self.peers.get_mut(&peer).filter(|known| known.meeting.is_some()) {
             known.watched = watched;
@@ -392,8 +398,9 @@ impl IpLink {
         }
 
         let greeting_deadline = peer.greeting.as_ref().and_then(|greeting| greeting.deadline());
+        let is_calm = peer.meeting.as_ref().is_some_and(|meeting| meeting.liveness.is_calm());
         let overdue =
-            silence.map(|(overdue, _)| overdue).filter(|_| peer.meeting.as_ref().is_some_and(|m| m.liveness.is_calm()));
+            silence.map(|(overdue, _)| overdue).filter(|&at| is_calm || peer.is_waited_on(self.now) && at > self.now);
         let timer = [meeting_deadline, greeting_deadline, overdue, rides_until].into_iter().flatten().min();
         refile(&mut self.timers, id, &mut peer.timer, timer);
 

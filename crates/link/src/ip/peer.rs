@@ -20,6 +20,9 @@ use crate::wire::{COUNTER_LIFE, Call, Incarnation};
 const CUT: Duration = Duration::from_millis(2100);
 /// A watched sensor is probed as soon as one beacon is missed.
 const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
+/// A peer that is waited on is probed when it has been silent for this much longer than an answer takes.
+const WAITED_SILENCE: Duration = Duration::from_millis(500);
+const WAITED_ON_FOR: Duration = Duration::from_secs(10);
 /// A node counts toward the crowd for this long after its second missed beacon, so that a jam makes no crowd look small.
 const LINGERS_FOR: Duration = Duration::from_secs(20);
 /// How many beacons may be missed on a full channel.
@@ -159,6 +162,7 @@ pub struct Peer {
     /// How many meetings in a row have ended before they were up.
     pub failed_openings: u8,
     pub watched: bool,
+    pub waited_on_until: Instant,
     /// When it listens, if it sleeps.
     pub hours: Option<Hours>,
     /// Its entry among the link's timers.
@@ -190,12 +194,26 @@ impl Peer {
         self.session.as_ref().is_some_and(|session| session.certificate.role == Role::Sensor)
     }
 
+    /// Returns whether that is news.
+    pub fn wait_on(&mut self, now: Instant) -> bool {
+        self.meeting.is_some() && std::mem::replace(&mut self.waited_on_until, now + WAITED_ON_FOR) <= now
+    }
+
+    pub fn is_waited_on(&self, now: Instant) -> bool {
+        now < self.waited_on_until
+    }
+
     /// When the silence of a peer in a meeting calls for a probe, and how long to probe for.
     pub fn silence(&self, now: Instant, radios: &[Radio], earshots: &[Earshot]) -> Option<(Instant, Duration)> {
-        let meeting = self.meeting.as_ref().filter(|meeting| meeting.liveness.is_calm())?;
+        let meeting = self.meeting.as_ref().filter(|meeting| meeting.liveness.is_calm() || self.is_waited_on(now))?;
         let path = self.paths.iter().find(|path| path.route.radio == meeting.send_radio)?;
         let earshot = &earshots[meeting.send_radio];
         let radio = &radios[meeting.send_radio];
+        if self.is_waited_on(now) {
+            // Beacons are too rare and too often missed to tell, and a sender that is held has no frames to go by.
+            let silence = WAITED_SILENCE + meeting.timeout(radio) + radio.checks_apart();
+            return (!meeting.liveness.is_probing()).then_some((path.heard + silence, PATIENCE));
+        }
         let is_full = radio.is_held_back(now);
         let missed = match radio.role {
             // Among carriers, one that messages depend on has most likely moved out of range.

@@ -155,6 +155,25 @@ fn silence_ends_a_meeting() {
 }
 
 #[test]
+fn a_peer_that_is_waited_on_is_found_to_have_stalled_within_two_seconds_though_nothing_is_sent() {
+    let stalls = |is_waited_on: bool| {
+        let mut mesh = apart([Role::Drone, Role::Sensor]);
+        let third = mesh.add(Role::Sensor, &[FIELD]);
+        mesh.connect(0, 1, 0.0..23.0, 0.0);
+        mesh.connect(0, third, 0.0..FOREVER, 0.0);
+        mesh.run_until(20.0);
+        mesh.flood(third, 0, Lane::Normal);
+        if is_waited_on {
+            mesh.nodes[0].link.wait_on(id(1), at(20.0));
+        }
+        mesh.run_until(25.0);
+        mesh.nodes[0].stalls.clone()
+    };
+    assert!(stalls(false).is_empty());
+    within("seconds", stalls(true)[0] - 23.0, 0.0..2.0);
+}
+
+#[test]
 fn meeting_again_needs_no_handshake() {
     let mut mesh = apart([Role::Drone, Role::Sensor]);
     mesh.connect(0, 1, 0.0..10.0, 0.0);

@@ -16,18 +16,14 @@ impl Planner<'_> {
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let (now, stretch) = (self.common.now(), self.common.stretch(id.destination));
         let is_held = self.view().is_held_on_a_shared_channel(id);
+        let consult_at = self.follow_rush(id);
         let (waiting, waits_until) = self.view().waiting_backlog(id, self.common.flows.get(&id)?).unzip();
         let flow =
             self.common.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.relay.cached.is_empty())?;
         let rush = self.ways.rushes.of(id, now);
-        if rush.is_some() {
-            flow.relay.rush.get_or_insert_default().note_under_way(&flow.relay.still_wanted, flow.holdings.custody());
-        } else {
-            flow.relay.rush = None;
-        }
         let Some(hop) = self.common.router.route_of(id) else {
             (flow.relay.still_wanted, flow.relay.asked, flow.relay.cleared) = Default::default();
-            return None;
+            return consult_at;
         };
         if is_held {
             // The answer would be out of date by the time that the pieces may go.
@@ -51,18 +47,30 @@ impl Planner<'_> {
         let young = flow.among(&owed).rev().take_while(|held| self.common.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.relay.still_wanted.add(&doubtful.extract(&young.union(&flow.relay.fresh)));
+        let is_early = |&at: &Instant| now < at && self.common.talk.is_on_a_fast_radio(hop.via);
+        let awaits_inventory = rush.and_then(|rush| {
+            Some(rush.first_turn_at()).filter(is_early).or_else(|| self.inventories.awaited_until(id.destination, now))
+        });
         let (is_last_hop, mut turn_at) = (self.common.keyring.ends_at(id, hop.via), None);
         if let Some((rush, part)) = rush.zip(flow.relay.rush.as_ref()).filter(|_| !is_last_hop) {
             let hops = self.common.neighbours.get(&hop.via).map_or(1, |next| hop.cost / link_cost(next.cost));
             let spares =
                 if id.source == self.common.me { Ranges::default() } else { doubtful.without(&flow.counted_on()) };
-            turn_at = part.hold_back(rush, spares, hops, now, &mut doubtful);
-            let goes_on = if is_held { Ranges::default() } else { doubtful.extract(part.under_way()) };
-            flow.relay.still_wanted.add(&goes_on);
+            turn_at = part.hold_back(rush, spares.clone(), hops, now, &mut doubtful);
+            let mut sure = part.under_way().clone();
+            if part.listed.is_some() {
+                sure.add(&doubtful.without(&spares));
+            }
+            if !is_held {
+                flow.relay.still_wanted.add(&doubtful.extract(&sure));
+            }
         }
         if is_last_hop {
-            flow.relay.still_wanted.add(&doubtful);
-        } else if !doubtful.is_empty() && !is_held {
+            // In a rush most have another holder, and they would all go by the next route once this one had left the post.
+            if rush.is_none() {
+                flow.relay.still_wanted.add(&doubtful);
+            }
+        } else if !doubtful.is_empty() && !is_held && awaits_inventory.is_none() {
             let first = OpenQuestion {
                 pieces: Ranges::default(),
                 until: now + flow.query_patience(stretch),
@@ -73,6 +81,33 @@ impl Planner<'_> {
             send_query(Query::new(id, doubtful), hop.via, &mut out);
             self.common.tell_all(id, out);
         }
-        self.common.flows.get(&id)?.relay.asked.iter().map(|asked| asked.until).chain(turn_at).chain(waits_until).min()
+        let answer_by = self.common.flows.get(&id)?.relay.asked.as_ref().map(|asked| asked.until);
+        [answer_by, turn_at, waits_until, consult_at, awaits_inventory].into_iter().flatten().min()
+    }
+
+    /// Brings a flow's part in a rush up to date, and fetches the inventory if it needs that. Returns when to look again.
+    fn follow_rush(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, via) = (self.common.now(), self.common.router.route_of(id).map(|hop| hop.via));
+        let flow = self.common.flows.get_mut(&id)?;
+        let Some(rush) = self.ways.rushes.of(id, now) else {
+            flow.relay.rush = None;
+            return None;
+        };
+        let (listed, lapses_at) = self.inventories.of(id, now).unzip();
+        let part = flow.relay.rush.get_or_insert_default();
+        part.note_under_way(&flow.relay.still_wanted, flow.holdings.custody());
+        part.listed = listed;
+        let via = via.filter(|&via| via != id.destination && self.common.talk.is_on_a_fast_radio(via));
+        let mut due = flow.active().without(&flow.relay.sole_copy);
+        if id.source != self.common.me && now < rush.last_turn_at() {
+            due = due.intersection(&flow.counted_on());
+        }
+        let is_old =
+            flow.among(&due).next().is_some_and(|held| self.common.clock.age(held.stamp).least >= FRESH_FOR_MS);
+        match via.filter(|_| is_old) {
+            Some(_) if now < rush.first_turn_at() => Some(rush.first_turn_at()),
+            Some(via) => Some(self.inventories.refresh(self.common, id.destination, via)),
+            None => lapses_at,
+        }
     }
 }

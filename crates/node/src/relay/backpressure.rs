@@ -236,7 +236,7 @@ impl View<'_> {
         let flows = self.flows.range(flows_to(destination)).filter(|(id, flow)| id.class == class && !is_stuck(flow));
         let movable = |flow: &Flow| {
             let mut active = flow.active();
-            if route.is_some() && flow.relay.rush.is_some() {
+            if route.is_some_and(|hop| hop.via != destination) && flow.relay.rush.is_some() {
                 // What waits for its turn is no queue.
                 active = active.intersection(&flow.relay.still_wanted.union(&flow.relay.sole_copy));
             }

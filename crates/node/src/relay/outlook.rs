@@ -379,6 +379,7 @@ impl<'a> Outlook<'a> {
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
             true => self.active.without(&self.flow.only_cached().without(&self.flow.relay.still_wanted)),
+            false if neighbour.node == self.first_choice && self.flow.relay.rush.is_some() => self.ready(),
             false => self.ready().intersection(&self.flow.relay.still_wanted.union(&self.flow.relay.sole_copy)),
         };
         // In a rush all ways end on the post's channel, and a detour would only take more of it.

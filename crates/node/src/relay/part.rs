@@ -362,6 +362,7 @@ impl Flow {
 
     pub fn active(&self) -> Ranges {
         let mut active = self.sendable().without(&self.relay.at_destination);
+        self.listed_by_post().into_iter().for_each(|listed| active.subtract(listed));
         for exchange in &self.relay.exchanges {
             active.subtract(&exchange.succeeds);
             active.subtract(&exchange.answers_for);
@@ -370,6 +371,10 @@ impl Flow {
             }
         }
         active
+    }
+
+    pub(super) fn listed_by_post(&self) -> Option<&Ranges> {
+        self.relay.rush.as_ref()?.listed.as_ref()
     }
 
     /// The cached pieces that nobody has since asked this node to answer for.

@@ -14,6 +14,7 @@ use super::cancellations::Cancellations;
 use super::chain::{Holder, Rounds};
 use super::copies::Copies;
 use super::ends::Ends;
+use super::inventory::Inventories;
 use super::outlook::Outlook;
 use super::parcels::Courier;
 use super::shares::may_split;
@@ -42,6 +43,7 @@ pub struct Planner<'a> {
     pub(super) ways: &'a Ways,
     pub(super) copies: &'a mut Copies,
     pub(super) rounds: &'a mut Rounds,
+    pub(super) inventories: &'a mut Inventories,
     pub(super) cancellations: &'a mut Cancellations,
     pub(super) alarms: &'a mut BTreeSet<(Instant, FlowId)>,
 }
@@ -185,7 +187,10 @@ impl Planner<'_> {
         let leaves_trail = flow.relay.rush.is_none();
         let is_among_sleepers = self.common.longest_sleep.is_some();
         let is_backlog = is_among_sleepers && flow.bytes_of(&flow.active()) > WORTH_A_SUMMONS_BYTES;
+        let is_fleeting = |peer: &NodeId| self.common.neighbours.get(peer).is_some_and(|one| one.is_fleeting);
+        let awaited = outlook.next_hop().filter(|peer| is_fleeting(peer) && !flow.active().is_empty());
         drop(outlook);
+        self.common.link_calls.extend(awaited.map(LinkCall::WaitOn));
         busy.into_iter().for_each(|peer| self.await_mirror(id, peer));
         for (peer, tier, action, purpose) in turns {
             if purpose == Purpose::Forward && leaves_trail {

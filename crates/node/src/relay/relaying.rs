@@ -12,6 +12,7 @@ use super::cancellations::Cancellations;
 use super::chain::{Holder, Rounds};
 use super::copies::Copies;
 use super::ends::{Ends, Unwelcome};
+use super::inventory::Inventories;
 use super::notices::Herald;
 use super::parcels::Courier;
 use super::partings::Partings;
@@ -36,6 +37,7 @@ pub struct Relaying<'a> {
     pub(super) board: &'a mut NoticeBoard,
     pub(super) signals: &'a mut Signals,
     pub(super) holds: &'a mut Holds,
+    pub(super) inventories: &'a mut Inventories,
     pub(super) cancellations: &'a mut Cancellations,
     pub(super) partings: &'a mut Partings,
     pub(super) departed: &'a mut Departed,
@@ -70,6 +72,7 @@ impl Relaying<'_> {
             ways: self.ways,
             copies: self.copies,
             rounds: self.rounds,
+            inventories: self.inventories,
             cancellations: self.cancellations,
             alarms: self.alarms,
         }
@@ -119,6 +122,7 @@ impl Relaying<'_> {
 
     pub fn do_chores(&mut self) {
         self.board.forget_old(self.common.now());
+        self.inventories.forget_old(self.common.now());
         self.ways.review_tracks(self.common);
         self.courier().copying(Copies::handle_chores);
         self.taker().tell_of_unread();

@@ -2,6 +2,7 @@
 //!
 //! Each old reading has many holders there, which all have a route at once, and their copies would race. So they take turns.
 //! Those that meet the post go first, then the sources, the nearest before the rest, and other holders only once the receipts have had time to come.
+//! On a fast radio, the post's [inventory](super::inventory) tells them what to send.
 //! Meanwhile hubs do not spread the post's tasks among themselves, since it can now reach most of their devices.
 
 use std::collections::BTreeMap;
@@ -24,12 +25,16 @@ const MENDED_WITHIN: Duration = Duration::from_secs(10);
 const ROUTES_SETTLE: Duration = Duration::from_secs(8);
 /// A backlog starts this much later for each hop beyond the first.
 const LATER_EACH_HOP: Duration = Duration::from_secs(5);
+/// A source that knows what is missing begins by then, since a long way over fleeting links can take half a minute.
+const FARTHEST_TURN: Duration = Duration::from_secs(35);
 /// Every holder's turn has come by then, which is within the 60 s after which a path is promised to be used.
 const LAST_TURN: Duration = Duration::from_secs(55);
 /// A route that ends sooner may have left the last holders no time to send.
 const SERVES_ALL_AFTER: Duration = Duration::from_secs(90);
 /// A custodian that has flown out of earshot probably still has a route, and is given this long to use it.
 const LEFT_TO_CUSTODIAN_FOR: Duration = Duration::from_secs(15);
+/// With an inventory, little of what goes again has arrived, so to wait longer would cost more than to repeat it.
+const LEFT_WITH_AN_INVENTORY_FOR: Duration = Duration::from_secs(3);
 /// The answer to a query takes about so many times as long as usual.
 pub const SLOWER_ANSWERS: u32 = 3;
 
@@ -58,6 +63,8 @@ pub struct RushPart {
     under_way: Ranges,
     /// These are left to a custodian that is out of earshot, until that time.
     left: DatedRanges,
+    /// What the post's [inventory](super::inventory) lists, if there is one at hand.
+    pub listed: Option<Ranges>,
 }
 
 impl Rushes {
@@ -65,6 +72,10 @@ impl Rushes {
         self.newcomers.retain(|&(other, _)| other != carrier);
         self.newcomers.insert(0, (carrier, now));
         self.newcomers.truncate(SWARM);
+    }
+
+    pub fn is_in_a_swarm(&self, now: Instant) -> bool {
+        self.newcomers.get(SWARM - 1).is_some_and(|&(_, at)| now - at < SWARM_WITHIN)
     }
 
     /// Returns whether a rush has begun.
@@ -80,7 +91,7 @@ impl Rushes {
             }
             !is_over
         });
-        let is_in_a_swarm = self.newcomers.get(SWARM - 1).is_some_and(|&(_, at)| now - at < SWARM_WITHIN);
+        let is_in_a_swarm = self.is_in_a_swarm(now);
         for &post in reachable {
             // Where routes are all brief, as on a carrier's rounds, a turn would never come.
             let is_in_a_swarm =
@@ -131,7 +142,8 @@ impl RushPart {
 
     pub fn leave_to_custodian(&mut self, pieces: &Ranges, now: Instant) {
         if self.left.at <= now && !pieces.is_empty() {
-            self.left = DatedRanges { pieces: Ranges::default(), at: now + LEFT_TO_CUSTODIAN_FOR };
+            let span = if self.listed.is_some() { LEFT_WITH_AN_INVENTORY_FOR } else { LEFT_TO_CUSTODIAN_FOR };
+            self.left = DatedRanges { pieces: Ranges::default(), at: now + span };
         }
         self.left.pieces.add(pieces);
     }
@@ -146,7 +158,8 @@ impl RushPart {
         now: Instant,
         ready: &mut Ranges,
     ) -> Option<Instant> {
-        let own_turn_at = rush.last_turn_at().min(rush.began_at + LATER_EACH_HOP * hops.saturating_sub(1));
+        let latest = if self.listed.is_some() { FARTHEST_TURN } else { LAST_TURN };
+        let own_turn_at = rush.began_at + latest.min(LATER_EACH_HOP * hops.saturating_sub(1));
         let waits = [
             (spares.without(&self.under_way), rush.last_turn_at()),
             (self.left.pieces.clone(), self.left.at),

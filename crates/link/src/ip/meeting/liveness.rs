@@ -81,6 +81,10 @@ impl Liveness {
         !self.probe_due && self.deadline().is_none()
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.probe_due || self.probes > 0
+    }
+
     /// How long probes have gone unanswered.
     pub fn silence(&self, now: Instant) -> Duration {
         if self.probes > 0 { now - self.began } else { Duration::ZERO }

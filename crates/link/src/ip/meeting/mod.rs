@@ -111,6 +111,11 @@ impl Meeting {
         }
     }
 
+    /// How long a prompt answer can take.
+    pub fn timeout(&self, radio: &Radio) -> Duration {
+        self.recovery.timeout(&radio.channel)
+    }
+
     pub fn is_up(&self) -> bool {
         self.cost.is_some()
     }
