@@ -107,6 +107,8 @@ A drone's 60 s over a grid of 100 sensors with weather readings collects 3,442 t
 
 `frugal-storm` drained in about 600 s, where it took 1,201 s before and 390 s under contention. A storm of 80 sensors has a p99 of 227 s against 219 s. Of 40 meshes from
 `carried.py`, from seed 8000, 34 kept every promise. Both were played before the last changes for carriers. One saturated a radio. Three were late around a truck with 37 to 87 sensors, and two in heals of three hops.
+After those changes, 19 of 20 meshes from seed 83000 kept every promise, and 83002 saturated a radio of 3 kbit/s. With 5 ms of jitter, a LoRa star and a camp of 150 hold,
+as do a star of 900 at 50 kbit/s and the stars of 15 and 230 at 1%.
 
 ## What bounds the misses
 
