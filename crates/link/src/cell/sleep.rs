@@ -143,7 +143,9 @@ impl Cell {
 
     /// How many may want to send a reveille when this node does. A hub has no equals among those that it hears.
     pub(super) fn rival_sleepers(&self) -> u32 {
-        if self.station.role == Role::Sensor { self.crowd() } else { self.crowd().min(1) }
+        // After a cold start, reveilles are all that has been heard of most.
+        let crowd = self.crowd().max(self.sleepers.others.len() as u32);
+        if self.station.role == Role::Sensor { crowd } else { self.crowd().min(1) }
     }
 
     /// A reveille goes in open time, like a knock.

@@ -23,6 +23,8 @@ const STAGGER: Range<f32> = 1.0..5.0;
 const MOST_OWED: u32 = 8;
 /// But only as many as a duty cycle earns in this time. The neighbour may be saving up for its answer.
 const OWED_EARNED_IN: Duration = Duration::from_secs(60);
+/// All rivals together may owe this much airtime, or a crowd that starts together would fill the channel.
+const OWED_BY_ALL: Duration = Duration::from_secs(3);
 
 pub struct Bugle {
     /// When the next goes that a neighbour waits for, and the next that nobody does.
@@ -100,7 +102,8 @@ impl Bugle {
     }
 
     fn most_owed(&self) -> u32 {
-        (OWED_EARNED_IN.mul_f64(self.share).div_duration_f64(self.airtime).ceil() as u32).min(MOST_OWED)
+        let fair = self.rivals.map_or(Duration::MAX, |rivals| OWED_BY_ALL / (rivals + 1));
+        (OWED_EARNED_IN.mul_f64(self.share).min(fair).div_duration_f64(self.airtime).ceil() as u32).min(MOST_OWED)
     }
 
     fn price(&self) -> Duration {
