@@ -54,6 +54,7 @@ node that has just taken over cannot change back until its child is known to hav
 | A sleeper stays awake for its tail | case 10031000055, timings that fail | 6 of 60 | 0 of 80 |
 | Nine tries in place of four on a lossy link under a duty cycle | case 7500002410, timings that fail | 9 of 12 | 0 of 12 |
 | A crowd shares its credit for reveilles | `light.py` 72302 and 391, mean of five timings' busiest radio | 94% and 97% | 90% and 95% |
+| A sleeper on a slow modem that has met nobody assumes a crowd, since collisions hide one | the same | 90% and 95% | 81% and 82% |
 
 The repeat of a whole tail was mended together with trials that did not land, and was not measured alone.
 
@@ -90,6 +91,4 @@ No reading was late in any of them. Rounds used 9 to 29% more airtime.
   signature for all members [halved the time](orders-on-modems.md) under contention, and needs a new argument for security.
 - **Orders on dense ground with faint links are still two to three times as slow.** In `light.py` 6035 and 135 everything arrives, but only 93% and 85% within 300 s. A little earlier in this work, the last member took 520 to 650 s, against 160 and 330 s. During the order,
   135 carried 1,573 adverts, 478 retractions and 671 trails for 505 hops of tasks, where contention carried about 200 trails. Collisions pass for faintness, and routes move under the order.
-- **A camp of 40 sleepers on LoRa that start together still passes 90% for their first 20 s.** Nearly all of their 19 reveilles a second collide, so none of them learns that it is in a crowd. A slow modem
-  should assume a crowd until it has heard otherwise.
 - **Among sleepers, a faint link is found only once it loses about half of all frames,** since losses there are put down to the rush.

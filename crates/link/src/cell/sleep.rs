@@ -28,6 +28,9 @@ const GATHERING: f32 = 0.3;
 const HEAD_START: f32 = 0.3;
 /// A reveille that has waited for a round draws among so many slots.
 const LEAST_WINDOW: u32 = 3;
+/// A sleeper that has met nobody reckons with such a crowd, on a modem whose frames take longer than that.
+const ASSUMED_CROWD: u32 = 2 * FEW;
+const SLOW_FRAME: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Sleepers {
@@ -145,6 +148,9 @@ impl Cell {
     pub(super) fn rival_sleepers(&self) -> u32 {
         // After a cold start, reveilles are all that has been heard of most.
         let crowd = self.crowd().max(self.sleepers.others.len() as u32);
+        // While those collide, nothing shows how many there are.
+        let is_unsure = self.meetings.is_empty() && self.station.timing.frame() > SLOW_FRAME;
+        let crowd = if is_unsure { crowd.max(ASSUMED_CROWD) } else { crowd };
         if self.station.role == Role::Sensor { crowd } else { self.crowd().min(1) }
     }
 
