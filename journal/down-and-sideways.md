@@ -86,7 +86,8 @@ No reading was late in any of them. Rounds used 9 to 29% more airtime.
 
 ## What stands in the way
 
-- **Rounds are level with contention, and not better.** The branches take 15.6 s against 15.1 s, and the limit is about 6 s. A burst needs a call and a reply to cross first, and a heavy
+- **Rounds are level with contention, and not better.** In `order` 64012, the last tasks left the hub after 10 s, and took 2 to 5 s a hop from 15 s on, which is when held receipts are let go.
+  The branches take 15.6 s against 15.1 s, and the limit is about 6 s. A burst needs a call and a reply to cross first, and a heavy
   branch carries two or three readings a second the other way, from nodes that hear neither. Many of those openings failed in the traces. The way to the limit is fewer bytes: one
   signature for all members [halved the time](orders-on-modems.md) under contention, and needs a new argument for security.
 - **Orders on dense ground with faint links are still two to three times as slow.** In `light.py` 6035 and 135 everything arrives, but only 93% and 85% within 300 s. A little earlier in this work, the last member took 520 to 650 s, against 160 and 330 s. During the order,
