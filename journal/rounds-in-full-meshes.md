@@ -74,7 +74,20 @@ For 80, a lent turn must end when its holder says so, in the middle of a round t
 
 ## Results
 
-These are from seeds that were not used for tuning. A LoRa grid of 65 held on two seeds of two, and one of 70 had 97.4% in 30 s.
+The first four rows are from seeds that were not used for tuning, just before the last change to residents. The others are from seed 1 and an earlier build. They
+have ten minutes of readings, so their second half still shows the start.
+
+| case | result |
+| --- | --- |
+| `busy.py`, the 17 of seeds 201 to 220 that ended in time | 2 kept, 10 late, 2 broken by a saturated radio, and 3 collapsed. The last five are all at 3 kbit/s |
+| LoRa grid of 65, two seeds; and of 70 | 99.4% and 99.3% in 30 s, with a median of 9 s, a 90% of 16 s and a last of 52 s; 97.4% |
+| LoRa star of 150 | 99.9% |
+| LoRa star of 15 at 1% | 99.8%, but a source refused readings for over 30 s |
+| 50 kbit/s camp of 250, and of 600 | 100%; and 96.6% with a median of 1.6 s, since its start took 306 s |
+| 50 kbit/s grid of 250, and of 400 | 100%; and 91.8% with a median of 6.3 s, since its start took 369 s |
+
+Seeds 9, 19, 21, 49, 51, 66 and 94 still collapsed when they were last played. In seed 21 the readings that never came went from 231 to 8, and back to
+163 after the prices were steadied. So rationed shortcuts and slower verdicts on links have a cost on fading ground.
 
 ## What bounds the misses
 
