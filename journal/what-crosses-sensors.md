@@ -3,7 +3,7 @@
 ## The problem
 
 On `frugal-day` the p99 over the floor was about 1,170 s for readings and 820 s for tasks, against targets of 350 s and 450 s. There were two ways of
-copying, and [the newer one](logs-that-takers-pull.md) was off. **Both targets are still missed by far.** The means are lower, and there is now one way.
+copying, and [the newer one](logs-that-takers-pull.md) was off. **Both targets are still missed by far.** The means are a little lower, and there is now one way.
 
 Below, figures are seconds over the floor. A *short day* has 2,000 s of traffic and 3,200 s of patrols. Short days 1 to 4 were tuned on. Chance alone moves
 one day's mean by about 10 s, and its p99 by 200 s.
@@ -42,6 +42,22 @@ load has about six readings of 35 bytes in each flow.
 
 An island's manifests for far carriers took 2 MB of a short day, and brought at most 0.2 MB of readings. The rows above have none. But a carrier that stays for minutes does
 get an island's backlog by them, so in the end they only wait until its route has been the same for 45 s. That will give back some of the saving in air.
+
+## On unused seeds
+
+These are whole days under rounds at eb9278a1, before and after. The build after had no manifests from islands at all.
+
+| seed | readings: mean; median; p99 | tasks: mean; median; p99 | tasks missed; late | MB |
+| --- | --- | --- | --- | --- |
+| 65001, before | 204; 130; 1,165 | 162; 40; 1,321 | 29; 32 | 98 |
+| after | 195; 117; 1,157 | 149; 34; 1,188 | 29; 19 | 86 |
+| 65002, before | 190; 105; 957 | 117; 16; 1,591 | 19; 13 | 83 |
+| after | 191; 105; **1,406** | 120; 15; 1,591 | 15; 12 | 81 |
+
+**So most of the gain on the tuned days did not carry over.** What is left is 2% for readings and 4% for tasks, which is within chance. The worse p99 on 65002 was not traced.
+
+The first 1,000 s of `fire-day` did not change. On `slow-day`, an earlier build took the readings from 142; 890 to 146; 878, and the tasks from 53; 1,172 to 59; 1,176, with 34 missed in place of 31.
+`real-day`, `frugal-storm` and `frugal-fleet` were not played to their end, and no real node of 0.6.0 has met this one.
 
 ## What lost
 
