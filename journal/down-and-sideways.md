@@ -90,6 +90,6 @@ No reading was late in any of them. Rounds used 9 to 29% more airtime.
   The branches take 15.6 s against 15.1 s, and the limit is about 6 s. A burst needs a call and a reply to cross first, and a heavy
   branch carries two or three readings a second the other way, from nodes that hear neither. Many of those openings failed in the traces. The way to the limit is fewer bytes: one
   signature for all members [halved the time](orders-on-modems.md) under contention, and needs a new argument for security.
-- **Orders on dense ground with faint links are still two to three times as slow.** In `light.py` 6035 and 135 everything arrives, but only 93% and 85% within 300 s. A little earlier in this work, the last member took 520 to 650 s, against 160 and 330 s. During the order,
+- **Orders on dense ground with faint links are still two to three times as slow.** In `light.py` 6035 and 135 everything arrives, but in 135 only 88% within 300 s. In 6035 the last member takes 415 s, against 160 s. Before prices were steadied,
   135 carried 1,573 adverts, 478 retractions and 671 trails for 505 hops of tasks, where contention carried about 200 trails. Collisions pass for faintness, and routes move under the order.
 - **Among sleepers, a faint link is found only once it loses about half of all frames,** since losses there are put down to the rush.

@@ -88,7 +88,7 @@ def test_a_full_mesh_at_one_percent_does_not_collapse_in_rounds(seed, tmp_path, 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
 def test_an_order_on_dense_ground_with_faint_links_arrives_within_five_minutes_in_rounds(tmp_path, monkeypatch):
     monkeypatch.setenv("EMBERMESH_ENGINE", "rounds")
-    is_sound, line = simulate("light", 6035, tmp_path)
+    is_sound, line = simulate("light", 135, tmp_path)
     assert re.search(r" (\d+) of \1 arrived", line), line
     if not is_sound:
         raise BugShows(line)
