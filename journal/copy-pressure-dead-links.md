@@ -49,6 +49,8 @@ These are whole runs of the second patch, which differs from what was landed in 
 | 7103 | 32, 60, 83, 85 | 0 |
 | 7104 | 41, 68, 84, 85 | 0 |
 | 7105 | 34, 63, 85, 87 | 0 |
+| 7106 | 33, 68, 84, 88 | 0 |
+| 7107 | 45, 71, 78, 89 | 0 |
 
 Seed 7001, cut off at 490 s, has 15 late readings, from 629. It was used to drop the quicker lookups. With those, whole runs of seeds 7001 and 7002 had 610 and 66.
 
