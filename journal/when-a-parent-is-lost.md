@@ -66,3 +66,11 @@ A path of twelve hops uses up a share in the same way.
 - **Handing over the last share** moves one copy, and a lost frame ends it. A restarted sensor's copies have no share to hand over.
 - **Chosen: a reading with no share goes to a hub that is worth a copy at any price.** Only hubs take these, so they add one for each hub at most.
   On one run of `patrols.toml`, the bytes on air went from 120.2 to 119.9 MB, and the readings' p99 over the floor from 181 to 163 s. The tasks' p99 went from 14 to 102 s, which is about two tasks, and was not traced.
+
+## A join to a post that has gone
+
+Seed 5,040,000,251 lost two tasks. Their sensor had no meeting, and knocked at a post that had left for 80 s while a neighbour's beacons came. A node makes one join at a time,
+and left a silent parent only for a neighbour that was as near to a post. Now it leaves it for any that it hears, after two failures and 20 s of silence.
+That mended the seed. A test of five timings passed once, and failed at the fifth after other changes to the link, which was not traced. So the case is played at twenty timings as an open bug.
+
+Of 2,800 unused seeds on modems before that change, 17 failed. Two lost a message: this one, and one at 3 kbit/s and 1% that contention loses too.

@@ -31,6 +31,8 @@ const PARKED_AFTER: Duration = Duration::from_secs(180);
 const DEAR_FRAME: Duration = Duration::from_secs(15);
 /// A joiner tries another neighbour after so many.
 const IGNORED_KNOCKS: u8 = 5;
+/// Or after two, if it has no meeting and has not heard that neighbour for this long.
+const GONE_AFTER: Duration = Duration::from_secs(20);
 const SILENT_FRAMES: u32 = 30;
 const LEAST_SILENCE: Duration = Duration::from_secs(4);
 /// A meeting of fixed nodes outlasts a jam of this length.
@@ -117,6 +119,7 @@ impl Cell {
             self.shun(node);
         }
         self.leave_deaf_parent();
+        self.leave_silent_parent();
         if self.rolled_at + ROLL_EVERY <= now {
             self.rolled_at = now;
             self.neighbours.all.retain(|node, neighbour| {
@@ -146,6 +149,24 @@ impl Cell {
         let is_another = |it: &&Neighbour| it.party.node != node && !self.meetings.contains_key(&it.party.node);
         let mut others = self.neighbours.all.values().filter(is_another);
         if others.any(|it| it.is_fresh(now) && it.shunned_until <= now && it.depth <= deaf.depth.saturating_add(1)) {
+            self.end_meeting(node);
+            self.shun(node);
+        }
+    }
+
+    /// A node with no meeting has no second disk. So any neighbour that it hears is better than a nearer one that has gone silent.
+    fn leave_silent_parent(&mut self) {
+        let now = self.station.now;
+        let is_heard = |it: &Neighbour| now < it.heard_at + GONE_AFTER;
+        let is_silent = |(node, child): &(&NodeId, &Child)| {
+            !child.has_seat()
+                && child.vigil.failures >= 2
+                && self.neighbours.all.get(node).is_some_and(|it| !is_heard(it))
+        };
+        if self.meetings.is_empty()
+            && let Some((&node, _)) = self.children.iter().find(is_silent)
+            && self.neighbours.all.values().any(|it| is_heard(it) && it.shunned_until <= now)
+        {
             self.end_meeting(node);
             self.shun(node);
         }
