@@ -9,6 +9,9 @@ Where do the waits of the whole fleet go? The development machine cannot say whi
 4,162 real processes that are starved of processors measure only the starving. One idle virtual machine of 32 cores (AMD EPYC, 7,500 syncs a
 second) was enough. The builds are of the dev profile, which is optimised and keeps its assertions.
 
+After the changes to rounds, to bridges and to copy pressure, the question is what they gain at full size, and whether the copy explosion now keeps its
+promises in `sim` and on real processes. The same one machine serves.
+
 ## The table
 
 These are runs of 313f14ce, and times are in seconds. The day is `frugal-fleet` (seed 91001) in `sim`, since it lasts for 130 minutes. The heal is
