@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 use embermesh_link::Lane;
 use embermesh_wire::{Inventory, Record};
 
-use super::Relaying;
+use super::ends::Ends;
 use crate::common::Common;
 
 /// One that is older is fetched again before it is passed on, or while it shows anything missing.
@@ -97,45 +97,41 @@ impl Inventories {
         let is_asking = |shelf: &Shelf| shelf.asked.is_some_and(|(_, at)| now < at + BELIEVED_FOR);
         self.0.retain(|_, shelf| shelf.younger_than(BELIEVED_FOR, now).is_some() || is_asking(shelf));
     }
-}
 
-impl Relaying<'_> {
-    pub(super) fn hear_ask_for_inventory(&mut self, from: NodeId, post: NodeId) {
-        let (now, route) = (self.common.now(), self.common.router.route_for(Class::Reading, post));
-        let via = route.map(|hop| hop.via).filter(|&via| self.common.talk.is_on_a_fast_radio(via));
-        if !self.common.keyring.is_post(post)
-            || !self.common.talk.is_on_a_fast_radio(from)
-            || via.is_none() && post != self.common.me
+    pub fn hear_ask(&mut self, common: &mut Common, ends: &mut dyn Ends, from: NodeId, post: NodeId) {
+        let (now, route) = (common.now(), common.router.route_for(Class::Reading, post));
+        let via = route.map(|hop| hop.via).filter(|&via| common.talk.is_on_a_fast_radio(via));
+        if !common.keyring.is_post(post) || !common.talk.is_on_a_fast_radio(from) || via.is_none() && post != common.me
         {
             return;
         }
         if let Some(via) = via {
-            self.inventories.refresh(self.common, post, via);
+            self.refresh(common, post, via);
         }
-        let shelf = self.inventories.0.entry(post).or_default();
-        if post == self.common.me && shelf.younger_than(EDITIONS_APART, now).is_none() {
-            let mut flows = self.ends.all_published(&self.common.clock);
+        let shelf = self.0.entry(post).or_default();
+        if post == common.me && shelf.younger_than(EDITIONS_APART, now).is_none() {
+            let mut flows = ends.all_published(&common.clock);
             flows.retain(|(_, id, _)| (id.destination, id.class) == (post, Class::Reading));
             flows.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));
-            let with_unread = |(_, id, arrived): (_, _, Ranges)| (id, arrived.union(&self.ends.queued(id)));
+            let with_unread = |(_, id, arrived): (_, _, Ranges)| (id, arrived.union(&ends.queued(id)));
             shelf.put(Inventory::new(post, flows.into_iter().map(with_unread)), now);
         }
         shelf.askers.insert(from);
-        shelf.answer(self.common);
+        shelf.answer(common);
     }
 
-    pub(super) fn hear_inventory(&mut self, from: NodeId, inventory: Inventory) {
-        let (now, post) = (self.common.now(), inventory.post);
+    pub fn hear(&mut self, common: &mut Common, from: NodeId, inventory: Inventory) {
+        let (now, post) = (common.now(), inventory.post);
         let taken_at =
             Instant::ZERO + (now - Instant::ZERO).saturating_sub(Duration::from_millis(inventory.age_ms.into()));
         let is_awaited = |shelf: &&mut Shelf| {
             shelf.asked.is_some_and(|(asked, _)| asked == from)
                 && shelf.latest.as_ref().is_none_or(|(_, at)| *at < taken_at)
         };
-        if let Some(shelf) = self.inventories.0.get_mut(&post).filter(is_awaited) {
+        if let Some(shelf) = self.0.get_mut(&post).filter(is_awaited) {
             shelf.put(inventory, taken_at);
-            shelf.answer(self.common);
-            self.common.replan_flows_to(post);
+            shelf.answer(common);
+            common.replan_flows_to(post);
         }
     }
 }
