@@ -63,6 +63,12 @@ def test_a_scenario_keeps_every_promise(path, tmp_path):
         simulate(workload, tmp_path / "record")
 
 
+def test_copy_pressure_keeps_every_promise_on_any_ground(tmp_path):
+    scenario, workload = ROOT / "scenarios/copy-pressure.toml", tmp_path / "workload"
+    subprocess.run([BINARY, "compile", scenario, "--seed=9310", "--out", workload], capture_output=True, check=True)
+    simulate(workload, tmp_path)
+
+
 @pytest.mark.parametrize("line", listed("scripts.txt"))
 def test_real_processes_do_right(line):
     play_script(line)

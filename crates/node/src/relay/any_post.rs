@@ -133,7 +133,7 @@ pub(super) fn has_one_way(id: FlowId, flow: &Flow, active: &Ranges) -> bool {
 
 /// The parts of messages that went another way than the route now does, and so must follow the rest.
 pub(super) fn left_behind(common: &Common, id: FlowId) -> Option<Ranges> {
-    let flow = common.flows.get(&id).filter(|_| id.is_for_any_post())?;
+    let flow = id.is_for_any_post().then(|| common.flows.get(&id))??;
     let via = common.router.route_of(id)?.via;
     let mut parts = Ranges::default();
     for exchange in flow.relay.exchanges.iter().filter(|one| one.peer != via && !one.succeeds.is_empty()) {

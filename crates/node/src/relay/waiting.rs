@@ -34,7 +34,7 @@ impl Planner<'_> {
     }
 
     fn sources_patience(&self, id: FlowId) -> Option<Patience> {
-        let flow = self.common.flows.get(&id).filter(|_| id.class == Class::Reading)?;
+        let flow = (id.class == Class::Reading).then(|| self.common.flows.get(&id))??;
         let frame = match self.common.router.route_of(id) {
             Some(hop) => self.common.talk.air_to(hop.via).filter(|air| air.is_modem)?.frame,
             // Relays will send what it hands them now when a route appears, and air is then at its scarcest.
