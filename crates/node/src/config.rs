@@ -42,9 +42,9 @@ pub struct Tuning {
     /// Whether this node packs what it sends. Without that a weather reading takes 17 times the bytes. Turn it off to
     /// compare, or where a packed length could betray a secret. See journal/packing-bodies.md.
     pub packing: bool,
-    /// How this node's modems share their channels. With rounds a LoRa post serves 120 sensors in place of 24. They are
-    /// off because long or fading paths do worse. Turn them on where sensors are within a hop or two
-    /// of a post. See journal/rounds-on-modems.md.
+    /// How this node's modems share their channels. With rounds a LoRa post serves 150 sensors in place of 24. They are
+    /// off because tasks among carriers, and orders on faint links, do worse. Turn them on where sensors have a steady path
+    /// to a post, and for leaves. See journal/rounds-against-old-cases.md.
     pub engine: Engine,
 }
 

@@ -81,7 +81,7 @@ fn a_mistake_names_its_file_line_and_cause() {
         ("nodes.csv", "4294967295", "4.29E+09", 3, "written in full"),
         ("nodes.csv", "4294967295", "4294967296", 3, "not a node number"),
         ("nodes.csv", "\n4294967295", "\r\n\r\n1", 4, "listed twice"),
-        ("nodes.csv", "sensor", "sensr", 3, "is not sensor, drone, truck or post"),
+        ("nodes.csv", "sensor", "sensr", 3, "is not sensor, drone, truck, post or leaf"),
         ("nodes.csv", "role", "kind", 1, "lacks `role`"),
         ("contacts.csv", "field", "trunk", 2, "no radio \"trunk\""),
         ("contacts.csv", "0.005", "5", 2, "`loss` is 5"),

@@ -108,7 +108,7 @@ fn the_seed_decides_the_ground_and_traffic_does_not() {
 #[test]
 fn a_mistake_names_its_line_and_cause() {
     let mistakes = [
-        ("role = 'blimp'", 10, "is not sensor, drone, truck or post"),
+        ("role = 'blimp'", 10, "is not sensor, drone, truck, post or leaf"),
         ("role = 'post'\ncuont = 3", 11, "unknown field `cuont`"),
         ("role = 'post'\nat = [1, 2, 3]", 11, "a place is [east, north]"),
         ("role = 'post'\nscatter = 'east'", 11, "no area \"east\""),
