@@ -947,3 +947,8 @@ These are in `custody/full_air.rs`, and no second reader has checked them yet.
 
 `readings_get_their_second_disks_in_time_when_a_post_dies` was written with a LoRa camp of 12 as well. One of its readings took 40 s at one timing, so that camp was left out before the test
 was first committed. The known issues list it, and a camp of 30 is played as the open bug.
+
+## Seed 10500200095 shows another of its symptoms
+
+It was listed as never draining. It now drains, and its own timing shows `kept waiting by a source with room`, which is all that it may now show. Over 12 timings, 0.6.0 shows that symptom at 10 and
+never drains. This build shows it at 10 and always drains. So the symptom is not new, and two others are no longer allowed.
