@@ -916,15 +916,17 @@ A second reader, who ran nothing, found the script as strict, and the quarantine
 | The link tests' `bowl` goes on for up to 40,000 frames, in place of 20,000, if some pairs have yet to meet. | **Looser in its set-up only.** Among 200, a sensor beacons about every 13,000 frames, so half have one beacon in the first span, and about one in a hundred of those is lost. A trace showed one collide with a reply of the post's, 1 ms apart. What the tests then measure is the same. |
 | `a_grid_of_sixty_recovers_from_its_cold_start` must pass again. | Stricter. |
 
+A second reader agrees. `bowl` still demands that all meet, but a crowd that needs up to twice as long no longer fails there.
+
 ## The hush is only for crowds
 
 `sensors_leave_the_channel_to_a_passing_drone_and_not_to_one_that_stays` had four sensors, which are [no longer hushed](rounds-among-carriers.md). It is now
 `a_dense_island_leaves_the_channel...`, whose two busy sensors also hear four idle ones, with the same three limits. The old mesh has a test of its own, which demands that its lanes
-stay open. No second reader has checked this yet.
+stay open. A second reader found it as strict for dense islands. For sparse ones the demand is reversed on purpose, and nothing limits what their chatter costs a drone.
 
 ## Leaves
 
-None of these changes a verdict on a mesh without leaves. No second reader has checked them yet.
+None of these changes a verdict on a mesh without leaves.
 
 | change | why |
 | --- | --- |
@@ -933,9 +935,13 @@ None of these changes a verdict on a mesh without leaves. No second reader has c
 | A leaf counts as a node with no battery whose clock is always wrong. Its readings may be late by its time off, and by a sixteenth of the time before that. | It has no wall clock, and writes its running time at such intervals. Its tasks get no such excuse. |
 | After its destination has lost a disk, a message may stay in doubt if its source is a leaf that has restarted or let it lapse, or if its destination is a leaf that has restarted again. | A leaf cannot prove its time off, and keeps one age for all of a flow's lapsed messages. **Looser than for a node** in that last part. Before the excuse, 16 of 3,000 seeds failed so. |
 
+A second reader agrees with the first three, and found the last **looser than it needed to be.** It let every task for a leaf that had been erased and had restarted go with no report at all,
+however much later it was sent. The excuse now needs a report of `in_doubt`, and a restart that was not over when the task was sent. The 300 seeds in CI pass so. Of the 5,000 from 20,000,100,000,
+only 20000101159, which failed already, shows more: sixteen tasks wait for good. It is listed with those symptoms.
+
 ## Batches that wait for a reservation
 
-These are in `custody/full_air.rs`, and no second reader has checked them yet.
+These are in `custody/full_air.rs`.
 
 | change | why |
 | --- | --- |
@@ -943,12 +949,33 @@ These are in `custody/full_air.rs`, and no second reader has checked them yet.
 | `offer_and_watch` made its calls one after another, and now makes them all at once. | Stricter. A call that waits a round trip would otherwise have spread the sources out. A reading's age counts from the call. |
 | Five sources at five times the channel were allowed 35 s, and now have 30. | Stricter. |
 
+A second reader, who did not run these, agrees with all three. The first asked for more than the channel carries. `nor_if_the_first_batch_to_come_could_fill_the_channel_alone` now covers batches that come at once.
+
 ## A new test of a post's death
 
 `readings_get_their_second_disks_in_time_when_a_post_dies` was written with a LoRa camp of 12 as well. One of its readings took 40 s at one timing, so that camp was left out before the test
 was first committed. The known issues list it, and a camp of 30 is played as the open bug.
 
+A second reader notes that no test plays the camp of 12, so a worse wait there would go unseen.
+
+## Changes since 313f14ce that had no entry
+
+A second reader found these in the diff. Nobody built 313f14ce to compare, so a case that is new among the open bugs may be a regression.
+
+| change | verdict |
+| --- | --- |
+| Seed 5000900353 in `rounds.txt` was also allowed to saturate a radio. | **Looser,** and it excused a symptom that the seed had not had. The seed passes now, so the allowance is gone. |
+| Seven more seeds joined `rounds.txt`. | They are finds of the search, and no passing test was moved there. 11000700424, 11000702264 and 5040002871 also fail under contention. 5020000797, 5030001424 and 5040001846 pass there. 5030001332 now passes on both. |
+| The open case of rounds at every timing is another one, which may also saturate a radio. | The old case must now pass, which is stricter. The new one is an open **loss**. |
+| `copy-pressure` left `scenarios.txt`. | As strict. Its own seed now keeps every promise, and `storms.rs` still plays it. That test allows 2,000 late readings, and seed 9310 is now played as the open bug. |
+| Five batches on a slow channel, and `busy` 51 and 66 and `light` 135 on rounds, are new expected failures. | None of them was a passing test. |
+| The tests of `copying = "logs"` are deleted. | The setting is gone. The three that were expected to fail have twins that must pass. |
+| A call in the node's own tests may wait 3 s for its reply. | Slightly **looser:** it applies to every request, though only readings wait for a reservation. |
+| The parked drone and four seeds at 1% must now pass. | Stricter. |
+
 ## Seed 10500200095 shows another of its symptoms
 
 It was listed as never draining. It now drains, and its own timing shows `kept waiting by a source with room`, which is all that it may now show. Over 12 timings, 0.6.0 shows that symptom at 10 and
 never drains. This build shows it at 10 and always drains. So the symptom is not new, and two others are no longer allowed.
+
+A second reader finds it as strict, on those counts, which that reader did not repeat.

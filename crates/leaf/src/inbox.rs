@@ -7,7 +7,7 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use embedded_storage::nor_flash::NorFlash;
-use embermesh_bundle::{Backoff, FlowId, Instant, MessageId, Ranges};
+use embermesh_bundle::{Backoff, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_clock::Stamp;
 use embermesh_hop::timing::NEVER;
 use embermesh_wire::Errand;
@@ -27,6 +27,8 @@ const MOST_SKIPS_UNREAD: usize = 4;
 const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(20, 640);
 /// A task that has waited so long has its issuer told what for.
 const NAMED_AFTER: Duration = Duration::from_secs(8);
+/// An issuer forgets that after a day, or with its disk.
+const NAMED_AGAIN_AFTER: Backoff = Backoff::from_secs(60, 3600);
 const STALL: Duration = Duration::from_secs(5);
 
 /// What the leaf has yet to tell its parent.
@@ -46,6 +48,16 @@ struct Asking {
     again_at: Instant,
 }
 
+/// What the issuer of a task that is held up has been told of that.
+struct Naming {
+    issuer: NodeId,
+    told: Holdup,
+    /// When it was last told, or else when the wait began.
+    since: Instant,
+    message: Option<MessageId>,
+    repeats: u8,
+}
+
 #[derive(Default)]
 pub struct Inbox {
     /// Each flow's are in order.
@@ -54,8 +66,7 @@ pub struct Inbox {
     interrupted: Option<(MessageId, bool)>,
     asking: Option<Asking>,
     word: Option<Word>,
-    /// The task that is held up, since when, and what its issuer has been told of that.
-    held_up: Option<(MessageId, Instant, Holdup)>,
+    naming: Option<Naming>,
     pub news: News,
 }
 
@@ -283,10 +294,9 @@ impl Inbox {
         held: Option<(MessageId, FlowId, Ranges)>,
     ) -> Instant {
         let now = store.now();
-        let is_over =
-            |(task, ..): &mut (MessageId, _, _)| held.as_ref().is_none_or(|it| it.0.flow.source != task.flow.source);
-        if let Some((task, ..)) = self.held_up.take_if(is_over).filter(|(.., told)| !told.is_empty()) {
-            outbox.ask(store, task.flow.source, None, &Control::HeldUp(Holdup::default()));
+        let is_over = |naming: &mut Naming| held.as_ref().is_none_or(|it| it.0.flow.source != naming.issuer);
+        if let Some(naming) = self.naming.take_if(is_over).filter(|it| !it.told.is_empty()) {
+            outbox.ask(store, naming.issuer, None, &Control::HeldUp(Holdup::default()));
         }
         let Some((task, flow, tasks)) = held else { return NEVER };
         let span = |range: core::ops::Range<u64>| {
@@ -296,13 +306,25 @@ impl Inbox {
         let last = self.here(store, task.flow).last().unwrap_or(task.seq);
         let holdup =
             Holdup { blocking: tasks.iter().take(8).map(span).collect(), waiting: [(task.flow.epoch, last)].into() };
-        let (_, since, told) = self.held_up.get_or_insert((task, now, Holdup::default()));
-        if *told != holdup && *since + NAMED_AFTER <= now {
-            *since = now;
-            outbox
-                .ask(store, task.flow.source, None, &Control::HeldUp(holdup.clone()))
-                .inspect(|_| *told = holdup.clone());
+        let issuer = task.flow.source;
+        let naming = self.naming.get_or_insert(Naming {
+            issuer,
+            told: Holdup::default(),
+            since: now,
+            message: None,
+            repeats: 0,
+        });
+        let due =
+            |it: &Naming| it.since + if it.told == holdup { NAMED_AGAIN_AFTER.wait(it.repeats) } else { NAMED_AFTER };
+        if due(naming) <= now {
+            let is_repeat = naming.told == holdup;
+            let last = naming.message.filter(|_| is_repeat);
+            naming.since = now;
+            if let Some(message) = outbox.ask(store, issuer, last, &Control::HeldUp(holdup.clone())) {
+                naming.repeats = if is_repeat { naming.repeats.saturating_add(1) } else { 0 };
+                (naming.told, naming.message) = (holdup.clone(), Some(message));
+            }
         }
-        if *told == holdup { NEVER } else { *since + NAMED_AFTER }
+        due(naming)
     }
 }

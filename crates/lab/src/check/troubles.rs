@@ -191,8 +191,12 @@ impl Troubles {
     /// It cannot prove how long it was off. And it keeps one age for all the messages of a flow that have lapsed.
     pub fn leaf_cannot_date(&self, from: NodeId, to: NodeId, sent_s: f64, has_lapsed: bool) -> bool {
         let Some(loss) = self.of(to).find(|one| one.loses_disk()) else { return false };
+        let hides_time = |one: &Trouble| {
+            let is_restart = one.stops_node() && one.kind != FaultKind::Pause;
+            is_restart && one.span.start > loss.span.start && sent_s <= one.span.end + RESTART_S
+        };
         self.leaves.contains(&from) && (has_lapsed || self.restarts(from).any(|at_s| at_s >= sent_s))
-            || self.leaves.contains(&to) && self.restarts(to).any(|at_s| at_s > loss.span.start)
+            || self.leaves.contains(&to) && self.of(to).any(hides_time)
     }
 
     /// Whether every loss of the node's disk is surely over by `at_s`.

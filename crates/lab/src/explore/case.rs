@@ -473,7 +473,7 @@ impl Case {
             let lost_its_page =
                 was_served && happened(msg, EventKind::Skipped) && happened(msg, EventKind::ReportInDoubt);
             let has_lapsed = happened(msg, EventKind::ReportOverdue);
-            let is_undated = (sent.kind == Class::Task || happened(msg, EventKind::ReportInDoubt))
+            let is_undated = happened(msg, EventKind::ReportInDoubt)
                 && destinations.iter().any(|&to| troubles.leaf_cannot_date(sent.from, to, sent.at_s, has_lapsed));
             if (lost_its_page || is_undated) && !happened(msg, EventKind::Delivered) {
                 continue;
