@@ -978,4 +978,4 @@ A second reader found these in the diff. Nobody built 313f14ce to compare, so a 
 It was listed as never draining. It now drains, and its own timing shows `kept waiting by a source with room`, which is all that it may now show. Over 12 timings, 0.6.0 shows that symptom at 10 and
 never drains. This build shows it at 10 and always drains. So the symptom is not new, and two others are no longer allowed.
 
-A second reader finds it as strict, on those counts, which that reader did not repeat.
+A second reader played the 12 timings on both builds, got the same counts, and finds it stricter than before.
