@@ -979,3 +979,11 @@ It was listed as never draining. It now drains, and its own timing shows `kept w
 never drains. This build shows it at 10 and always drains. So the symptom is not new, and two others are no longer allowed.
 
 A second reader played the 12 timings on both builds, got the same counts, and finds it stricter than before.
+
+## A lost task's doubt is marked
+
+No second reader has checked this yet. An audit of real processes (`audit local --varied --reboots --seed 910013`) had a replaced post report `in_doubt` for tasks that its old disk had reported `expired`.
+
+| change | why |
+| --- | --- |
+| `a_repeat_that_outlives_its_issuers_disk_is_not_expired` expects its one `in_doubt` to be marked `may_be_outdated`. | As strict: it still demands exactly that report. The manual promises the mark on such a warning, and the test had pinned its absence. |

@@ -3,7 +3,7 @@
 //! Their device's notice still comes back, but it speaks of pieces, and only a task's first piece is its id. So the issuer
 //! asks the device to name the tasks. It need not know of its loss, since a restore can look like a restart.
 
-use embermesh_api::{Outcome, Report};
+use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_vault::NoRoom;
 use embermesh_wire::control::Control;
@@ -48,7 +48,8 @@ impl Reporter<'_> {
             } else if expired.contains(seq) {
                 Outcome::Expired
             } else {
-                Outcome::InDoubt
+                // The lost disk may have reported it expired.
+                Outcome::MayBeOutdated(Warning::InDoubt)
             };
             Report::new(MessageId { flow: id, seq }, outcome)
         };

@@ -343,5 +343,5 @@ fn is_new_here(id: MessageId, fates: &Fates, io: &Io) -> bool {
 
 /// A warning is true only until the final report. Any other is true for ever, and does no harm if it repeats.
 pub(super) fn is_warning(report: &Report) -> bool {
-    matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt)
+    matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt | Outcome::MayBeOutdated(_))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{Booking, Envelope, Outcome, Refusal, Reply, Request, Submission};
+use embermesh_api::{Booking, Envelope, Outcome, Refusal, Reply, Request, Submission, Warning};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_trust::Ruling;
@@ -221,7 +221,35 @@ fn a_repeat_that_outlives_its_issuers_disk_is_not_expired() {
     mesh.send(1, 3, Class::Task, b"land");
     mesh.run_for(120);
     let outcomes = Vec::from_iter(mesh.outcomes(again).into_iter().filter(|it| *it != Outcome::Overdue));
-    assert_eq!((ran(&mesh), outcomes), (vec!["drop", "turn", "land"], vec![Outcome::InDoubt]));
+    assert_eq!((ran(&mesh), outcomes), (vec!["drop", "turn", "land"], vec![Outcome::MayBeOutdated(Warning::InDoubt)]));
+}
+
+/// The device cannot know that the lost disk has reported it, and nor can the new one.
+#[test]
+fn no_plain_warning_follows_an_expiry_that_a_lost_disk_reported() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
+    let mut task = book(&mut mesh, "drop");
+    send(&mut mesh, &mut task);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    let Submission { envelope, body } = submission("wait", None);
+    let brief = mesh.submit(1, Envelope { lifetime: Duration::from_secs(20), ..envelope }, &body).unwrap();
+    mesh.run_for(60);
+    mesh.cut(1, 2);
+    mesh.send(1, 3, Class::Task, b"turn");
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    assert_eq!(mesh.outcomes(brief).last(), Some(&Outcome::Expired));
+    mesh.cut(1, 2);
+    lose_the_disk(&mut mesh, 1);
+    mesh.connect(2, 3);
+    mesh.run_for(60);
+    mesh.connect(1, 2);
+    mesh.run_for(120);
+    assert_eq!(mesh.outcomes(brief).last(), Some(&Outcome::MayBeOutdated(Warning::InDoubt)));
 }
 
 #[test]
