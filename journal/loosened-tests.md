@@ -987,3 +987,5 @@ No second reader has checked this yet. An audit of real processes (`audit local 
 | change | why |
 | --- | --- |
 | `a_repeat_that_outlives_its_issuers_disk_is_not_expired` expects its one `in_doubt` to be marked `may_be_outdated`. | As strict: it still demands exactly that report. The manual promises the mark on such a warning, and the test had pinned its absence. |
+
+A second reader finds it as strict: the test still requires exactly one outcome, and that it is not `expired`.

@@ -26,3 +26,18 @@ This file has the causes that belong to no one part of rounds. Each was found by
 - **The first guess at the endless meeting** was that the two ends disagreed on a number, since the parent answered each frame and the child ignored it. The sizes of
   the turns showed otherwise: each was the one that the frame before had asked for.
 - **Allowing for a second unheard frame while joins are heard.** It was meant for cold starts that saturate a radio with collisions (seed 13400000006, and `light.py` 391), and mended neither.
+
+## What is left
+
+Rounds stay off by default. This is what fails with `EMBERMESH_ENGINE=rounds` at 7209d8d3. Most of these cases pass at most timings, so each change to rounds moves the list, and it can be closed only once their timing stands still.
+
+| where | what fails |
+| --- | --- |
+| scripted meshes, 7 of 1,218 | In `found`: `a_mirror_that_burns_on_a_modem…`, **which loses a message at one timing**, `summaries_leave_a_relay…` and `tasks_on_a_slow_modem…`. In `custody`: `a_source_builds_up_no_backlog…` and `nor_does_it_with_tiny_readings`, **which leave a reading on one disk for over ten minutes**, and `a_burnt_sources_backlog…`. In `lora`: `and_within_half_an_hour…`. |
+| `test_meshes.py`, 6 | `light.py` 135 and 6035 collapse, 72348 saturates a radio, and 94, 20121 and `carried.py` 72239 take too many bytes. |
+| the fixed ranges of the search, 5 seeds | 5000000329, 7000000376 and 13400000006 saturate a radio, 5000000420 keeps a source waiting, and 10000000404 ends in needless doubt. |
+| real processes | `test_mixed_radios.py` has a modem meet release 0.5.0, and must then name contention. |
+| worse than contention | Tasks among carriers wait a quarter longer. `frugal-storm` drains a fifth later, with four times the late tasks. One `order` of two takes 36 s against 21. |
+
+On an unused seed, `capacity.py --jitter 5` holds for LoRa stars of 150, of 120 at 10% and of 15 at 1%, the LoRa camp of 150, and the quick stars of 900 and of 230 at 1%.
+The LoRa grid of 80 collapses, with 42% of its readings in time.

@@ -66,6 +66,8 @@ take no silence for death.
 
 ## What stands between rounds and being the default
 
+[A later file](rounds-against-old-cases.md#what-is-left) has what is left of this list.
+
 The old engine's tests were played on rounds. `crates/link/tests/link/rounds/shared.rs` lists the 42 tests of the link that now play both, and
 the scripted meshes of sleep play both too. That found four faults, which are mended:
 

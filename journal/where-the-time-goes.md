@@ -66,6 +66,30 @@ The busiest truck's trunk is 80% busy. We infer that routes converge on it, sinc
 mean truck is 5% busy. The linear programme spreads the same load over parallel trucks. The last tenth of the sources are all behind one post, and are 6.3 hops
 from it where the rest are 5.1. Real processors, disks and the emulator add 5 s to the simulator's 24.
 
+## After the changes
+
+These are runs of 23580ab3 on the same day and machine. Rounds had been mended in many places, and a carrier's load now [crosses sensors](what-crosses-sensors.md) at once.
+The heal was not played again, since no change was aimed at it.
+
+| wait over the floor | mean | half | 90% | 99% | last | tasks that expire | MB on air |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| contention: readings | 279, from 292 | 144 | 740 | 1,792, from 2,148 | 3,976 | | 2,409, from 2,534 |
+| tasks | 229, from 243 | 20 | 866 | 2,160, from 2,158 | 3,485 | 119, from 125 | |
+| rounds: readings | 283, from 385 | 145 | 756 | 2,060, from 2,610 | 3,740 | | 2,820, from 2,699 |
+| tasks | 243, from 335 | 33 | 902 | 2,103, from 2,634 | 3,485 | 143, from 188 | |
+
+Drones' field radios are still idle for 73% of the time under contention, and 67% under rounds. Under contention, 90% of the slowest 1% of readings still needed a bridge.
+**So the day has hardly moved.** What stands in the way is that the floor picks with foresight the one sensor, and the one minute, through which a load could cross. A chain of sensors carries about 600 bytes a second,
+so a load of 1,000 readings needs all of that minute, and no design that was tried can afford to try every such bridge.
+
+| on the same machine | 0.6.0 | now |
+| --- | --- | --- |
+| `scenarios/copy-pressure.toml`, seeds 9301 to 9310: those that keep every promise | 1 | 7 |
+| late readings on all ten, and on the worst | 6,360; 2,210 | 1,660; 1,316 on seed 9310, where 0.6.0 has 824 |
+| seed 9302 on real processes | not played | every promise is kept |
+| `frugal-storm`, seed 9301: the last of the backlog, s | 1,268 | 1,273 under contention, and 1,521 under rounds |
+| its late tasks | 16 | 16, and 67 under rounds |
+
 ## What follows
 
 - The day needs other coordination, not faster radios or processors: quicker and faster bridges, and less talk on them.
