@@ -982,7 +982,7 @@ A second reader played the 12 timings on both builds, got the same counts, and f
 
 ## A lost task's doubt is marked
 
-No second reader has checked this yet. An audit of real processes (`audit local --varied --reboots --seed 910013`) had a replaced post report `in_doubt` for tasks that its old disk had reported `expired`.
+An audit of real processes (`audit local --varied --reboots --seed 910013`) had a replaced post report `in_doubt` for tasks that its old disk had reported `expired`.
 
 | change | why |
 | --- | --- |

@@ -17,6 +17,8 @@ This file has the causes that belong to no one part of rounds. Each was found by
 | A parent that had given up a child invited it again. The child went on with the old meeting, since the disowning came in a call of its own. | Evidence adds up across calls. | case 5000102142 | a loss at 2 timings of 20 | 1 |
 | **Another network's packet parsed as a frame, and its hold kept the channel shut for good.** | What nobody can check must not be believed for ever. Contention had this rule, and both engines now share it. | seed 10950000135 | nothing crosses | passes |
 | A child waited for its parent's announced wait, which grew as fast as time passed. | Every wait has a bound. | seed 10000000212 | a truck is silent for three hours | passes |
+| Each pause on a quiet channel passed for the end of a jam, and began the count of a dead mirror's tries anew. | Forgive a silence once, and ask for a few more tries, not for all again. | case 1 | a loss at 11 timings of 20, and at 2 of 40 with the first half of the mend | none of 40 |
+| A source that was saving up its airtime took its silent parent for gone, and so accepted every reading. | Silence says nothing unless one has spoken. | two tests in `custody/full_air.rs` | a reading is on one disk for 850 s | under 180 s |
 
 ## What failed
 
@@ -33,7 +35,7 @@ Rounds stay off by default. This is what fails with `EMBERMESH_ENGINE=rounds` at
 
 | where | what fails |
 | --- | --- |
-| scripted meshes, 7 of 1,218 | In `found`: `a_mirror_that_burns_on_a_modem…`, **which loses a message at one timing**, `summaries_leave_a_relay…` and `tasks_on_a_slow_modem…`. In `custody`: `a_source_builds_up_no_backlog…` and `nor_does_it_with_tiny_readings`, **which leave a reading on one disk for over ten minutes**, and `a_burnt_sources_backlog…`. In `lora`: `and_within_half_an_hour…`. |
+| scripted meshes, 4 of 1,218, beside three that are mended above | `found::summaries_leave_a_relay…`, `found::tasks_on_a_slow_modem…`, `custody::next_hop::a_burnt_sources_backlog…` and `lora::and_within_half_an_hour…`. |
 | `test_meshes.py`, 6 | `light.py` 135 and 6035 collapse, 72348 saturates a radio, and 94, 20121 and `carried.py` 72239 take too many bytes. |
 | the fixed ranges of the search, 5 seeds | 5000000329, 7000000376 and 13400000006 saturate a radio, 5000000420 keeps a source waiting, and 10000000404 ends in needless doubt. |
 | real processes | `test_mixed_radios.py` has a modem meet release 0.5.0, and must then name contention. |

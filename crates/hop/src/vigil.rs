@@ -12,8 +12,9 @@ use crate::timing::NEVER;
 const MOST_TRIES: u8 = 28;
 /// A link that has no more failures than this for each success is fair.
 const FAIR_FAILURES: u8 = 2;
-/// Only so many count of the tries that fail while the radio hears nobody.
+/// Only so many of the tries that fail while the radio hears nobody slow the next, and so many more must follow them.
 const MOST_IN_A_SILENCE: u8 = 2;
+const TRIES_AFTER_A_SILENCE: u8 = 3;
 /// One that is heard is not asked sooner than this whether their meeting stands.
 const LEAST_UNPROVEN: Duration = Duration::from_secs(30);
 
@@ -42,6 +43,7 @@ pub struct Vigil {
     failing_since: Instant,
     silent_tries: u8,
     silent_since: Instant,
+    owed_tries: u8,
 }
 
 impl Vigil {
@@ -57,6 +59,7 @@ impl Vigil {
             failing_since: now,
             silent_tries: 0,
             silent_since: now,
+            owed_tries: 0,
         }
     }
 
@@ -76,13 +79,15 @@ impl Vigil {
         if self.heard_at <= at {
             self.silent_since = if self.silent_tries == 0 { at } else { self.silent_since };
             self.silent_tries = self.silent_tries.saturating_add(1);
+            self.owed_tries = self.owed_tries.saturating_sub(1);
         }
     }
 
-    /// The radio hears somebody, and had heard nobody `since` then. The tries between may have been lost to a jam.
+    /// The radio hears somebody, and had heard nobody `since` then. The tries between may have been lost to a jam. On a quiet
+    /// channel every pause looks like one, so only the silence in which they began counts.
     pub fn end_silence(&mut self, since: Instant, now: Instant) {
-        if self.silent_tries > MOST_IN_A_SILENCE && since <= self.silent_since {
-            (self.failures, self.silent_tries) = (MOST_IN_A_SILENCE, MOST_IN_A_SILENCE);
+        if self.silent_tries > MOST_IN_A_SILENCE && since < self.silent_since {
+            (self.failures, self.owed_tries) = (MOST_IN_A_SILENCE, TRIES_AFTER_A_SILENCE);
             (self.failing_since, self.silent_since) = (now, now);
         }
     }
@@ -112,7 +117,7 @@ impl Vigil {
         match self.failures {
             // On a quick modem with a long delay, they can all go before the first answer could have come.
             MOST_TRIES.. => self.failing_since + patience.silence,
-            _ if self.silent_tries >= patience.tries => self.silent_since + patience.silence,
+            _ if self.silent_tries >= patience.tries && self.owed_tries == 0 => self.silent_since + patience.silence,
             _ => NEVER,
         }
     }

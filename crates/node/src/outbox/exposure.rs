@@ -131,7 +131,9 @@ impl Exposures {
         // Rounds take a minute or more to give up a neighbour that has gone.
         let has_gone = |one: &Neighbour| {
             let is_silent = now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER);
-            one.is_in_rounds && is_silent && (is_late || one.heard_at < self.alone_at)
+            // One that lacks the airtime to speak gets no answers either.
+            let has_tried = one.ration.is_none_or(|ration| ration.has_plenty);
+            one.is_in_rounds && has_tried && is_silent && (is_late || one.heard_at < self.alone_at)
         };
         let is_alone = takers(id, io).all(has_gone);
         self.alone_at = if is_alone { now } else { self.alone_at };
