@@ -28,6 +28,8 @@ This file has the causes that belong to no one part of rounds. Each was found by
 - **The first guess at the endless meeting** was that the two ends disagreed on a number, since the parent answered each frame and the child ignored it. The sizes of
   the turns showed otherwise: each was the one that the frame before had asked for.
 - **Allowing for a second unheard frame while joins are heard.** It was meant for cold starts that saturate a radio with collisions (seed 13400000006, and `light.py` 391), and mended neither.
+- **Asking for three more tries after a silence.** A peer that is given up after four had needed only two more, and at 1% each is dear. Seed 5000002579 then failed at its own timing, so it is two.
+  That seed fails at five other timings of ten with or without these changes, so it is not really mended.
 
 ## What is left
 

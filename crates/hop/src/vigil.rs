@@ -14,7 +14,7 @@ const MOST_TRIES: u8 = 28;
 const FAIR_FAILURES: u8 = 2;
 /// Only so many of the tries that fail while the radio hears nobody slow the next, and so many more must follow them.
 const MOST_IN_A_SILENCE: u8 = 2;
-const TRIES_AFTER_A_SILENCE: u8 = 3;
+const TRIES_AFTER_A_SILENCE: u8 = 2;
 /// One that is heard is not asked sooner than this whether their meeting stands.
 const LEAST_UNPROVEN: Duration = Duration::from_secs(30);
 
