@@ -989,3 +989,21 @@ An audit of real processes (`audit local --varied --reboots --seed 910013`) had 
 | `a_repeat_that_outlives_its_issuers_disk_is_not_expired` expects its one `in_doubt` to be marked `may_be_outdated`. | As strict: it still demands exactly that report. The manual promises the mark on such a warning, and the test had pinned its absence. |
 
 A second reader finds it as strict: the test still requires exactly one outcome, and that it is not `expired`.
+
+## The link's own tests, moved to rounds
+
+These pinned a mechanism or a datagram of the old engine. Each case is still played.
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `a_record_of_two_frames…`, `a_relay_passes_a_record_on…` | The two haste rules are gone: a second frame waits for a turn, and a relay replies first. The limits were 0.10 s and 0.040 s a hop, and are 0.14 and 0.055. | **No.** Rounds are slower here: 0.129 s against 0.084, and 0.050 against 0.034. |
+| `a_record_and_its_answer…` | The datagrams have 65 and 76 bytes, where they had 63 each. | Yes. It is exact. |
+| `an_only_copy…` in `budget.rs` | It no longer demands that another sensor's records wait for the budget. | Yes, for the only copy. |
+| `a_posts_own_sensors…` | Sensors now join any carrier. It demands that, and that their readings still go at once. | It tests the opposite rule. |
+| `a_carrier_meets_a_score…` | The sensors have a route, since those with none all join by design. | Yes, with the same limits. |
+| `ends_that_rank_two_modems…` | The truck has a route, and its beacons, which now come every 16 frames, are left out of the count. | **No.** The same 600 now covers less. |
+| `what_a_driver_adds…` | It pads to 31 bytes, since no call is short enough for KISS to pad. | Yes, with the same limits. |
+| `only_the_normal_lane…` | It begins at 200 s, since at 60 s a probe gave the reading a ride. | Yes. |
+| those that told frames by their first byte | They count calls with entries too. | Yes. |
+| `planner.rs` | Its counts of sensors are those at which rounds keep up and fall behind in the simulator. | Yes. |
+| `test_mixed_radios.py` | A modem meets this release. With 0.5.0, the IP radios must hold beside a modem that cannot meet. `test_modem_upgrade.py` plays the rest. | Yes. |

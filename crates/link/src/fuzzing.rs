@@ -12,8 +12,8 @@ use embermesh_trust::{Authority, Credentials, Roster};
 use crate::wire::CallSeal;
 use crate::{Engine, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 
-pub const MODEM: [RadioSpec; 1] = [RadioSpec::modem(250_000, 240, Duration::from_millis(1))];
-pub const ROUNDS: [RadioSpec; 1] = [MODEM[0].with_engine(Engine::Rounds)];
+pub const MODEM: [RadioSpec; 1] = [ROUNDS[0].with_engine(Engine::Contention)];
+pub const ROUNDS: [RadioSpec; 1] = [RadioSpec::modem(250_000, 240, Duration::from_millis(1))];
 pub const IP_RADIOS: [RadioSpec; 2] = [RadioSpec::ip(1_000_000, 1200), RadioSpec::ip(20_000, 240)];
 const MOST_STEPS: usize = 500;
 /// More than this at one instant is a link that spins.

@@ -43,11 +43,11 @@ impl fmt::Display for Oddity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::OtherFleet => write!(f, "a neighbour was enrolled in another fleet"),
-            Self::OtherVersion { node, version: VERSION | MODEM_VERSION | ROUNDS_VERSION } => {
-                write!(
-                    f,
-                    "this node and node {node} differ on whether their radio is a modem, or on its engine: check the settings"
-                )
+            Self::OtherVersion { node, version: VERSION | ROUNDS_VERSION } => {
+                write!(f, "only one of this node and node {node} takes their radio for a modem: check the settings")
+            }
+            Self::OtherVersion { node, version: MODEM_VERSION } => {
+                write!(f, "node {node} runs release 0.6.0 or an older one on its modem: upgrade that node")
             }
             Self::OtherVersion { node, version } => {
                 let older = if version < VERSION { "that node" } else { "this node" };

@@ -218,7 +218,8 @@ fn a_carrier_that_left_without_a_copy_is_named_but_only_from_inside() {
 
 #[test]
 fn a_scenario_that_exceeds_its_channel_or_its_duty_cycle_says_which_and_where() {
-    // The sensors reach post 1 through sensor 2. A reading takes 146 ms on each hop, and its acknowledgement 61 ms.
+    // The sensors reach post 1 through sensor 2. When these are played, 14 keep up at 10% and 16 do not. With no
+    // limit the median wait is 3 s for 52, and 70 s for 70.
     let strains = |sensors: u32, duty_cycle: f64| {
         let script = script(&format!(
             r#"nodes = [{{ role = "post" }}, {{ role = "sensor" }}, {{ role = "sensor", name = "far", count = {sensors} }}]
@@ -226,31 +227,30 @@ fn a_scenario_that_exceeds_its_channel_or_its_duty_cycle_says_which_and_where() 
             traffic = [{{ kind = "reading", from = "far", to = 1, bytes = 30, lifetime_s = 600, every_s = 30 }}]
             radios.lora = {{ rate_bps = 5470, delay_ms = 20, mtu = 240, overhead_us = 20000, shared = true, collisions = true, duty_cycle = {duty_cycle} }}"#
         ));
-        Strain::find(&script.workload, Engine::Contention).iter().map(Strain::to_string).collect::<String>()
+        Strain::find(&script.workload, Engine::Rounds).iter().map(Strain::to_string).collect::<String>()
     };
-    assert_eq!(strains(12, 0.1) + &strains(36, 1.0), "");
+    assert_eq!(strains(14, 0.1) + &strains(52, 1.0), "");
     assert!(
-        strains(14, 0.1).ends_with("node 2 would send for about 9.6% of the time, and its duty cycle sustains 8.8%")
+        strains(16, 0.1).ends_with("node 2 would send for about 9.5% of the time, and its duty cycle sustains 8.8%")
     );
-    assert!(strains(40, 1.0).contains("the channel at node 2 would be about 55% busy"));
+    assert!(strains(70, 1.0).contains("the channel at node 2 would be about 83% busy"));
 }
 
 #[test]
-fn a_crowd_is_warned_of_by_its_engine_its_jitter_and_its_packed_bodies_however_rare_its_readings() {
+fn a_crowd_is_warned_of_by_its_jitter_and_its_packed_bodies_however_rare_its_readings() {
     let weather = format!("samples = {:?}", concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/weather.jsonl"));
-    let is_strained = |engine, sensors: u32, jitter_ms: u32, bodies: &str, every_s: u32| {
+    let is_strained = |sensors: u32, jitter_ms: u32, bodies: &str, every_s: u32| {
         let script = script(&format!(
             r#"nodes = [{{ role = "post" }}, {{ role = "sensor", count = {sensors} }}]
             contacts = [{{ a = "sensor", b = 1, radio = "lora" }}]
             traffic = [{{ kind = "reading", from = "sensor", to = 1, {bodies}, lifetime_s = 600, every_s = {every_s} }}]
             radios.lora = {{ rate_bps = 5470, delay_ms = 20, mtu = 240, overhead_us = 20000, shared = true, collisions = true, jitter_ms = {jitter_ms} }}"#
         ));
-        !Strain::find(&script.workload, engine).is_empty()
+        !Strain::find(&script.workload, Engine::Rounds).is_empty()
     };
-    assert!(is_strained(Engine::Contention, 400, 0, "bytes = 17", 300));
-    assert!(!is_strained(Engine::Contention, 120, 0, "bytes = 17", 300));
-    assert!(is_strained(Engine::Contention, 100, 5, &weather, 30));
-    assert!(!is_strained(Engine::Rounds, 100, 5, &weather, 30));
-    assert!(is_strained(Engine::Rounds, 100, 400, &weather, 30));
-    assert!(is_strained(Engine::Rounds, 100, 5, "bytes = 300", 30));
+    assert!(is_strained(400, 0, "bytes = 17", 300));
+    assert!(!is_strained(120, 0, "bytes = 17", 300));
+    assert!(!is_strained(100, 5, &weather, 30));
+    assert!(is_strained(100, 400, &weather, 30));
+    assert!(is_strained(100, 5, "bytes = 300", 30));
 }

@@ -77,6 +77,8 @@ pub struct Cell {
     borrows_until: Instant,
     /// Its last lent turn was too short for the call that was due.
     was_cramped: bool,
+    /// Its last datagram with data was a frame, and not a call.
+    has_spent_as_child: bool,
     joins_reviewed_at: Instant,
     /// When its depth last rose.
     worsened_at: Instant,
@@ -136,6 +138,7 @@ impl Cell {
             expected: None,
             borrows_until: now,
             was_cramped: false,
+            has_spent_as_child: false,
             joins_reviewed_at: now,
             worsened_at: now,
             rolled_at: now,

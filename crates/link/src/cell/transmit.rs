@@ -6,12 +6,12 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_hop::child::{Child, GATHERING, Host, Step, Wish};
 use embermesh_hop::handshake::{Known, Party};
 use embermesh_hop::timing::NEVER;
-use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, Level};
+use embermesh_hop::wire::{Beacon, CUT_OFF, Depth, KNOCK_BYTES, Level};
 
 use super::Cell;
 use super::neighbours::price::clean_cost;
 use super::neighbours::{Neighbours, known};
-use super::parent::{Heading, Lent, ROUND};
+use super::parent::{Heading, LEAST_CALL_BYTES, Lent, ROUND};
 use crate::duty::Duty;
 use crate::handshake::Identity;
 use crate::ip::FEW;
@@ -31,6 +31,9 @@ struct Around<'a> {
     parent: NodeId,
     source: &'a mut dyn Outbound,
     duty: &'a Duty,
+    /// What a frame with data must leave of the duty cycle's savings.
+    spared: Duration,
+    knock: Duration,
     neighbours: &'a Neighbours,
     identity: &'a Identity,
 }
@@ -46,7 +49,7 @@ impl Host for Around<'_> {
     }
 
     fn affords_at(&self, lane: Lane, airtime: Duration) -> Instant {
-        self.duty.allowed(airtime)[lane as usize]
+        self.duty.allowed(airtime + if airtime > self.knock { self.spared } else { Duration::ZERO })[lane as usize]
     }
 
     fn time_to_earn(&self, airtime: Duration) -> Duration {
@@ -85,16 +88,21 @@ impl Cell {
             return Some(call);
         }
         self.parent.leave_room_for_answer(&mut self.station);
+        // Whoever spends first would take all that a duty cycle earns. So frames take turns with the calls that are urgent.
+        let spared = self.station.timing.frame() * u32::from(self.has_spent_as_child && self.parent.is_urgent(now));
+        let knock = self.station.timing.airtime(2 * KNOCK_BYTES);
         for (&parent, child) in &mut self.children {
             if lender != Some(parent) {
                 child.set_wish(None);
             }
-            let host = &mut Around { parent, source, duty, neighbours: &self.neighbours, identity: &self.identity };
+            let (neighbours, identity) = (&self.neighbours, &self.identity);
+            let host = &mut Around { parent, source, duty, spared, knock, neighbours, identity };
             match child.poll(&mut self.station, host) {
                 Step::Sent(datagram) => {
                     if self.neighbours.is_nearer(parent, self.depth) {
                         self.parent.handle_passed_on(datagram.len(), &self.station);
                     }
+                    self.has_spent_as_child |= datagram.len() > 2 * KNOCK_BYTES;
                     return Some(datagram);
                 }
                 Step::WaitUntil(at) => deadline = deadline.min(at),
@@ -230,6 +238,7 @@ impl Cell {
         });
         let heading = Heading { depth: self.depth, beacon, lent };
         let step = self.parent.call(heading, duty, &mut self.station, source);
+        self.has_spent_as_child &= !matches!(&step, Step::Sent(call) if call.len() > LEAST_CALL_BYTES);
         if let (Step::Sent(_), Some(pause)) = (&step, pause) {
             self.beacons.handle_sent(pause, &mut self.station);
         }

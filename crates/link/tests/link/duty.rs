@@ -39,7 +39,7 @@ fn worst_hour(mesh: &mut Mesh) -> f64 {
 }
 
 #[test]
-pub fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
+fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
     for (profile, duty_cycle) in [(LORA, 0.1), (LORA, 0.01), (IP, 0.1), (IP, 0.01)] {
         let mut mesh = pair(profile, duty_cycle);
         mesh.run_until(1000.0);
@@ -52,7 +52,7 @@ pub fn a_backlog_after_a_quiet_spell_uses_most_of_the_duty_cycle_and_no_more() {
 }
 
 #[test]
-pub fn what_a_driver_adds_to_short_frames_is_paid_for() {
+fn what_a_driver_adds_to_short_frames_is_paid_for() {
     let sent_s = |padding| {
         let mut mesh = pair(LORA, 0.01);
         mesh.nodes[0].specs[0].padding = padding;
@@ -71,12 +71,13 @@ pub fn what_a_driver_adds_to_short_frames_is_paid_for() {
         let of = |radio| usage.iter().filter(|one| one.radio == radio).map(|one| one.sending.as_secs_f64()).sum();
         usage.iter().map(|one| of(one.radio)).fold(f64::MAX, f64::min)
     };
-    // The post spends all that it earns on acknowledgements, and this air does not carry their padding.
-    within("the post's airtime with padding, as a share", sent_s(Padding::KISS) / sent_s(Padding::NONE), 0.9..=0.96);
+    // The post spends all that it earns on calls of 20 and 30 bytes, and this air does not carry their padding.
+    let padding = Padding { up_to: 31, ..Padding::KISS };
+    within("the post's airtime with padding, as a share", sent_s(padding) / sent_s(Padding::NONE), 0.9..=0.96);
 }
 
 #[test]
-pub fn restarts_renew_nothing() {
+fn restarts_renew_nothing() {
     for (profile, every_s) in [(LORA, 0.5), (LORA, 7.0), (LORA, 90.0), (IP, 0.5), (IP, 7.0), (IP, 90.0)] {
         let mut mesh = pair(profile, 0.1);
         mesh.run_until(500.0);
@@ -92,7 +93,7 @@ pub fn restarts_renew_nothing() {
 }
 
 #[test]
-pub fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
+fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
     for (profile, every_s) in [(LORA, 7.0), (LORA, 200.0), (IP, 7.0), (IP, 200.0)] {
         let mut mesh = pair(profile, 0.01);
         mesh.run_until(1000.0);
@@ -110,7 +111,7 @@ pub fn a_crash_loop_that_hands_on_its_savings_spends_them_only_once() {
 
 /// The worst hour begins with full savings, and ends on a copy of the node that has never run.
 #[test]
-pub fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
+fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
     for duty_cycle in [0.01, 0.015, 0.1] {
         let mut mesh = pair(LORA, duty_cycle);
         mesh.run_until(3000.0);
@@ -125,7 +126,7 @@ pub fn savings_and_a_repeated_first_start_stay_within_the_allowance() {
 }
 
 #[test]
-pub fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
+fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(3000.0);
     mesh.send(1, 0, Lane::Urgent, 220, 10);
@@ -134,7 +135,7 @@ pub fn at_one_percent_a_radio_saves_up_for_ten_full_frames() {
 }
 
 #[test]
-pub fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
+fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
     for (profile, count) in [(LORA, 20), (IP, 150)] {
         let mut mesh = pair(profile, 0.1);
         mesh.flood(1, 0, Lane::Normal);
@@ -147,7 +148,7 @@ pub fn a_backlog_leaves_airtime_for_a_burst_of_urgent_records() {
 }
 
 #[test]
-pub fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records() {
+fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_still_passes_urgent_records() {
     let mut mesh = pair(LORA, 0.1);
     mesh.flood(1, 0, Lane::Normal);
     mesh.run_until(900.0);
@@ -165,7 +166,7 @@ pub fn a_modem_that_starts_with_a_backlog_gives_it_nearly_all_that_it_earns_and_
 }
 
 #[test]
-pub fn a_short_urgent_record_waits_only_for_its_own_airtime() {
+fn a_short_urgent_record_waits_only_for_its_own_airtime() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(20.0);
     // These spend all that it has, and the last arrives with nothing left in hand.
@@ -180,7 +181,7 @@ pub fn a_short_urgent_record_waits_only_for_its_own_airtime() {
 }
 
 #[test]
-pub fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
+fn a_modem_whose_replies_take_all_that_it_earns_still_moves_its_own_backlog() {
     let mut mesh = pair(LORA, 0.01);
     let talker = mesh.add(Role::Truck, &[LORA]);
     mesh.connect(1, talker, 0.0..FOREVER, 0.0);
@@ -215,7 +216,7 @@ fn a_relay_costs_more_for_as_long_as_it_is_short_of_airtime() {
 }
 
 #[test]
-pub fn long_urgent_records_both_ways_go_in_long_frames() {
+fn long_urgent_records_both_ways_go_in_long_frames() {
     let mut mesh = pair(LORA, 0.01);
     mesh.run_until(60.0);
     mesh.flood(0, 1, Lane::Urgent);

@@ -1,13 +1,15 @@
 //! Links on the radio model in virtual time. Every record is checked as it arrives, in every test.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::{Engine, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_hop::seal::CallSeal;
+use embermesh_hop::wire::{CALL, Call};
+use embermesh_link::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 use embermesh_radio::{Air, Contact, Profile, RadioId, Usage};
 use embermesh_trust::{Authority, Credentials, Roster};
 
@@ -20,17 +22,6 @@ pub const FOREVER: f64 = 1e6;
 /// A record starts with its number in its lane, and the time at which it was queued.
 const STAMP_BYTES: usize = 12;
 
-thread_local! {
-    static USUAL_ENGINE: Cell<Engine> = const { Cell::new(Engine::Contention) };
-}
-
-/// Plays a test with rounds on every modem. That engine leaves it to its caller whom to meet, so each node wants all of a few.
-pub fn on_rounds(test: fn()) {
-    USUAL_ENGINE.set(Engine::Rounds);
-    test();
-    USUAL_ENGINE.set(Engine::Contention);
-}
-
 pub const fn profile(rate_bps: u64, delay_ms: u64, mtu: usize) -> Profile {
     Profile::ideal(rate_bps, Duration::from_millis(delay_ms), mtu)
 }
@@ -42,9 +33,7 @@ pub const fn modem(rate_bps: u64, overhead_us: u64) -> Profile {
 
 pub fn data_sheet(profile: &Profile) -> RadioSpec {
     if profile.collisions {
-        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead)
-            .with_jitter(profile.jitter)
-            .with_engine(USUAL_ENGINE.get())
+        RadioSpec::modem(profile.rate_bps, profile.mtu, profile.overhead).with_jitter(profile.jitter)
     } else {
         RadioSpec::ip(profile.rate_bps, profile.mtu)
     }
@@ -89,6 +78,23 @@ pub struct Datagram {
     pub from: RadioId,
     pub to: Option<RadioId>,
     pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    /// What it says, if it is a modem's call in the usual fleet.
+    pub fn call(&self) -> Option<Call> {
+        Call::from_bytes(fleet_seal().open(&mut self.bytes.clone())?).ok()
+    }
+
+    /// Whether it carries or answers records.
+    pub fn is_of_a_meeting(&self) -> bool {
+        self.call().map_or(self.bytes[0] >= 0x40, |call| !call.entries.is_empty())
+    }
+}
+
+pub fn fleet_seal() -> CallSeal {
+    static KEY: LazyLock<[u8; 32]> = LazyLock::new(|| enrol(0, 0, Role::Post, 0).fleet_key());
+    CallSeal::of_kind(&KEY, CALL, 240)
 }
 
 /// Records that wait to be pulled: how long each is, how many there are, and since when.
@@ -173,8 +179,9 @@ pub struct Mesh {
     pub nodes: Vec<Node>,
     pub now: Instant,
     /// Of the nodes that are added from now on.
-    pub engine: Engine,
     pub duty_cycle: f64,
+    /// A modem leaves it to its caller whom to meet. With this, each node that has one wants all of a few.
+    pub meets_few: bool,
     pub sent_bytes: usize,
     pub sent_datagrams: usize,
     /// Keeps every datagram, once set.
@@ -197,8 +204,8 @@ impl Mesh {
             air: Air::new(seed),
             nodes: Vec::new(),
             now: Instant::ZERO,
-            engine: USUAL_ENGINE.get(),
             duty_cycle: 1.0,
+            meets_few: true,
             sent_bytes: 0,
             sent_datagrams: 0,
             tape: None,
@@ -233,7 +240,7 @@ impl Mesh {
 
     pub fn add_enrolled(&mut self, credentials: Credentials, profiles: &[Profile]) -> usize {
         let node = self.nodes.len();
-        let spec = |profile| RadioSpec { duty_cycle: self.duty_cycle, ..data_sheet(profile).with_engine(self.engine) };
+        let spec = |profile| RadioSpec { duty_cycle: self.duty_cycle, ..data_sheet(profile) };
         let specs: Vec<_> = profiles.iter().map(spec).collect();
         self.owners.extend((0..profiles.len()).map(|radio| (node, radio)));
         let link = Link::new(credentials.clone(), &specs, self.now, self.fresh_seed());
@@ -404,7 +411,7 @@ impl Mesh {
             self.nodes[index].check(seconds(self.now), event);
         }
         let (node, mut bytes) = (&mut self.nodes[index], Vec::with_capacity(1400));
-        if USUAL_ENGINE.get() == Engine::Rounds && node.link.take_news() {
+        if self.meets_few && node.specs.iter().any(RadioSpec::is_modem) && node.link.take_news() {
             let few = Vec::from_iter(node.link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer));
             few.into_iter().for_each(|peer| node.link.want(peer, true));
         }

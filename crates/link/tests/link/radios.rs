@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::Role;
+use embermesh_hop::wire::Call;
 use embermesh_link::Lane;
 use embermesh_radio::Contact;
 use rand::{Rng, SeedableRng};
@@ -134,10 +135,15 @@ fn ends_that_rank_two_modems_differently_settle_on_one() {
             let b = mesh.nodes[1].radios[1 - radio];
             mesh.air.add_contact(Contact { b, ..mesh.contact(0, 1, radio, 0.0..FOREVER, 0.02) });
         }
+        mesh.set_hops(1, 1);
+        mesh.tape = Some(Vec::new());
         mesh.run_until(600.0);
         for node in &mesh.nodes {
             assert!(node.met.len() == 1 && node.ups.last().unwrap().0 < 60.0, "seed {seed}: {:?}", node.ups);
         }
-        within("datagrams", mesh.sent_datagrams as f64, ..600.0);
+        // A carrier's beacons come at one pace, whatever its meetings do.
+        let is_trucks_beacon = |call: Call| call.role == Role::Truck && call.beacon.is_some();
+        let others = mesh.tape.iter().flatten().filter(|datagram| !datagram.call().is_some_and(is_trucks_beacon));
+        within("datagrams", others.count() as f64, ..600.0);
     }
 }

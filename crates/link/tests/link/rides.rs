@@ -34,7 +34,7 @@ fn a_patient_record_rides_with_another_or_with_an_acknowledgement() {
         mesh.send(sender, 1 - sender, Lane::Urgent, 50, 1);
         mesh.run_until(130.0);
         within("wait", mesh.nodes[1].waits(Lane::Normal)[0], 5.0..5.2);
-        let frames = mesh.tape.iter().flatten().filter(|datagram| datagram.from.0 == 0 && datagram.bytes[0] >= 0x40);
+        let frames = mesh.tape.iter().flatten().filter(|datagram| datagram.from.0 == 0 && datagram.is_of_a_meeting());
         assert_eq!(frames.count(), 1);
     }
 }

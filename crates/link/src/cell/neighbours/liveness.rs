@@ -182,8 +182,9 @@ impl Cell {
         // A peer may be waiting out the rounds of cells that this node cannot hear.
         let least = if can_move { LEAST_SILENCE } else { 3 * ROUND };
         // A peer under the same duty cycle may be saving up for its answer.
-        let silence =
-            (frame * SILENT_FRAMES).max(least) + 5 * terms.pace() + terms.wait() + self.channel.time_to_earn(frame);
+        let silence = (frame * SILENT_FRAMES).max(least) + terms.wait() + self.channel.time_to_earn(frame);
+        // A carrier that takes no bookings has told only of its last round, which the first try has waited for.
+        let silence = silence + 5 * terms.pace() * u32::from(terms.books || !can_move || self.spec.duty_cycle < 1.0);
         let silence = if self.station.is_amid_rivals() && !can_move { 2 * silence } else { silence };
         let silence = if !can_move && self.may_be_jammed(node) { silence.max(LONGEST_JAM) } else { silence };
         if let Some(excused) = self.excused_silence(node) {

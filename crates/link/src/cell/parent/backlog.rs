@@ -57,7 +57,8 @@ impl Room {
     pub fn shorten(&mut self, claims: &[Claim], (pause, counter): (Duration, u8), timing: &Timing) {
         self.short = Some(counter);
         let frames = if claims.iter().any(|claim| claim.is_joining) { SHORT_ROUND / 2 } else { SHORT_ROUND };
-        self.round = self.round.min((timing.stride() * frames).max(2 * pause) + 4 * self.guard);
+        let short = timing.stride().max(LAG / 2) * frames;
+        self.round = self.round.min(short.max(2 * pause) + 4 * self.guard);
     }
 
     /// As much of a tail of so many `calls` as fits behind the turns of a call.

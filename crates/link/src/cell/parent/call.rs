@@ -305,6 +305,7 @@ impl Parent {
             began_at: now,
             last_turn: call.turns(&timing).last().filter(|_| !call.terms.books).map(|(.., turn)| turn.end - turn.start),
         });
+        self.shown_by = if call.certificate.is_some() { station.sending_until } else { self.shown_by };
         (self.counter, self.shows_certificate) = (call.counter, self.shows_certificate && call.certificate.is_none());
         if !call.disowned.is_empty() {
             self.disowned.names.clear();

@@ -137,7 +137,9 @@ impl Parent {
             member.vigil.handle_failure(Instant::ZERO);
             member.back_off(station);
         }
-        self.shows_certificate |= join.knows != certificate_name(&station.own.certificate);
+        // A knock may have crossed the call that shows it.
+        let is_news = join.is_in_turn || self.shown_by < now;
+        self.shows_certificate |= is_news && join.knows != certificate_name(&station.own.certificate);
         match join.is_in_turn {
             true => self.follow_hold(true, join.hold, station),
             false => self.pace.heard_join(join.failures, now + SYNC),

@@ -6,14 +6,14 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::handshake::{Agreement, Leaf};
 use embermesh_hop::meeting::{Meeting, PARCEL_OVERHEAD, PLACING_BYTES};
 use embermesh_hop::station::Station;
-use embermesh_hop::timing::NEVER;
+use embermesh_hop::timing::{MIN_MTU, NEVER};
 use embermesh_hop::vigil::Vigil;
 use embermesh_hop::wire::{Answer, Brief, CertificateName, Entry, KNOCK_BYTES, Note, Rank, Seat, ShortTag, Welcome};
 use embermesh_trust::Certificate;
 use rand::Rng;
 
 use super::pace::{LONGEST_PAUSE, Pace};
-use super::schedule::{Claim, Grant};
+use super::schedule::{ACKNOWLEDGING_TURN, Claim, Grant};
 use crate::{Lane, Outbound};
 
 /// So many turns in a row may be lost by chance. Before each further one, it waits for a time that doubles so often at most.
@@ -43,6 +43,8 @@ pub struct Member {
     pub given: Option<Given>,
     /// Since when it has waited to send a record that its turns have yet to bring.
     pub unfinished_since: Option<Instant>,
+    /// When a call last took only a part of its backlog. The rest queues anew, or it would be the oldest claim for ever.
+    served_at: Instant,
     /// Nothing goes to it before then, unless it speaks.
     pub rests_until: Instant,
     /// Since when a roll call has had a turn for it.
@@ -144,6 +146,7 @@ impl Member {
             asked: None,
             given: None,
             unfinished_since: None,
+            served_at: Instant::ZERO,
             rests_until: Instant::ZERO,
             called_at: NEVER,
             is_unhurried: false,
@@ -254,7 +257,7 @@ impl Member {
         let asked = self.turn().filter(|asked| asked.due.max(self.rests_until) <= now);
         let mut claim = Claim {
             rank: if urgent <= now { Rank::Urgent } else { asked.map_or(Rank::Normal, |asked| asked.rank) },
-            due: if urgent <= now { urgent } else { asked.map_or(normal, |asked| asked.due) },
+            due: if urgent <= now { urgent.max(self.served_at) } else { asked.map_or(normal, |asked| asked.due) },
             turn_rank: asked.map_or(if urgent <= now { Rank::Urgent } else { Rank::Normal }, |asked| asked.rank),
             turn_due: asked.map_or(normal.min(urgent), |asked| asked.due),
             data_due: now,
@@ -328,6 +331,9 @@ impl Member {
         now: Instant,
     ) -> (Entry, Option<Welcome>) {
         let (short, owed) = (self.short_answer(), self.owed.take());
+        if grant.data_bytes > 0 && claim.data_bytes > MIN_MTU {
+            self.served_at = now;
+        }
         let answer = match (&mut self.meeting, short) {
             _ if self.joining.is_some() => Answer::None,
             (None, _) => self.farewell.take().map_or(Answer::None, Answer::Long),
@@ -368,7 +374,12 @@ impl Member {
         let bytes = given.asked.bytes + PLACING_BYTES / 2;
         let is_whole = given.asked.is_lent || can_be_cut && self.vigil.failures == 0;
         let bytes = if is_whole { bytes } else { bytes.min(station.timing.frame_bytes) };
-        self.asked = Some(Asked { bytes, ..given.asked });
+        let mut asked = Asked { bytes, ..given.asked };
+        // Only a turn can tell what became of a task, and one that is for readings may be held back.
+        if asked.rank != Rank::Urgent && !asked.is_lent && self.meeting.as_ref().is_some_and(|it| it.is_pressed()) {
+            (asked.rank, asked.bytes) = (Rank::Urgent, ACKNOWLEDGING_TURN);
+        }
+        self.asked = Some(asked);
         self.vigil.handle_failure(given.at);
         self.back_off(station);
         // Under a duty cycle, tries at the pace of frames would use up all that it earns.
@@ -392,11 +403,8 @@ impl Member {
         }
         if given.was_answered && self.vigil.failures <= EAGER_TRIES || self.owed.is_some() {
             let reply = if self.last_short.is_some() { Reply::Short } else { Reply::Long };
-            self.owed = Some(Owed {
-                since: if replies { self.rests_until } else { station.now },
-                rank: given.asked.rank,
-                reply,
-            });
+            self.owed =
+                Some(Owed { since: if replies { self.rests_until } else { station.now }, rank: asked.rank, reply });
         }
         false
     }

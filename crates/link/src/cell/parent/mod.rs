@@ -43,6 +43,7 @@ use embermesh_hop::wire::{Call, Handle, Note, Rank, Seat, ShortTag};
 
 use self::backlog::Bursts;
 pub use self::call::{Heading, Lent};
+pub use self::due::LEAST_CALL_BYTES;
 use self::intake::Intake;
 use self::member::{Member, Owed, Reply};
 use self::pace::Pace;
@@ -73,6 +74,8 @@ pub struct Parent {
     ticket: Option<(Ticket, Option<Lane>)>,
     /// Somebody who is joining lacks its certificate.
     shows_certificate: bool,
+    /// When the last call with that had left.
+    shown_by: Instant,
     disowned: Disowned,
     intake: Intake,
     bursts: Bursts,
@@ -155,6 +158,11 @@ impl Parent {
     pub fn failing(&self) -> impl Iterator<Item = (NodeId, &Vigil)> {
         let failing = self.members.iter().filter(|member| member.vigil.failures > 0 && member.is_seated());
         failing.map(|member| (member.node, &member.vigil))
+    }
+
+    /// Whether something urgent waits for a call.
+    pub fn is_urgent(&self, now: Instant) -> bool {
+        self.due()[Lane::Urgent as usize] <= now
     }
 
     /// Whether a round is going on, or somebody waits for the next.

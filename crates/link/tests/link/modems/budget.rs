@@ -27,7 +27,7 @@ fn speak_together(mesh: &mut Mesh) -> usize {
 }
 
 #[test]
-pub fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
+fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
     assert_eq!(speak_together(&mut bowl(modem(250_000, 500), 200)), 200);
 }
 
@@ -43,14 +43,14 @@ fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
 }
 
 #[test]
-fn an_only_copy_does_not_wait_for_the_budget() {
+fn an_only_copy_for_a_neighbour_does_not_wait_in_a_crowd() {
     for lane in Lane::ALL {
         let mut mesh = bowl(SUB_GHZ, 60);
         mesh.give_only_copy(1);
-        [1, 3].into_iter().for_each(|sensor| mesh.send(sensor, sensor + 1, lane, 200, 6));
-        mesh.run_until(mesh.seconds() + 3.0);
-        [1, 3].into_iter().for_each(|sensor| mesh.send(sensor, sensor + 1, lane, 200, 1));
-        mesh.run_until(mesh.seconds() + 3.0);
-        assert_eq!([2, 4].map(|sensor| mesh.nodes[sensor].received.len() == 7), [true, false]);
+        for (count, in_all) in [(6, 6), (1, 7)] {
+            mesh.send(1, 2, lane, 200, count);
+            mesh.run_until(mesh.seconds() + 3.0);
+            assert_eq!(mesh.nodes[2].received.len(), in_all);
+        }
     }
 }

@@ -24,7 +24,7 @@ fn a_backlog_takes_most_of_what_the_modems_pauses_leave_even_through_loss() {
 }
 
 #[test]
-pub fn senders_that_cannot_hear_one_another_take_fair_turns_at_nearly_that_rate() {
+fn senders_that_cannot_hear_one_another_take_fair_turns_at_nearly_that_rate() {
     let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 12, 0.02);
     mesh.run_until(60.0);
     for sensor in 1..=12 {
@@ -38,7 +38,7 @@ pub fn senders_that_cannot_hear_one_another_take_fair_turns_at_nearly_that_rate(
 }
 
 #[test]
-pub fn a_carrier_takes_a_backlog_though_it_has_one_for_a_sensor_that_it_has_left() {
+fn a_carrier_takes_a_backlog_though_it_has_one_for_a_sensor_that_it_has_left() {
     let mut mesh = Mesh::new(1);
     for role in [Role::Drone, Role::Sensor, Role::Sensor] {
         mesh.add(role, &[SUB_GHZ]);

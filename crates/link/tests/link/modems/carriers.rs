@@ -4,13 +4,15 @@ use embermesh_link::Lane;
 
 use super::*;
 
-/// How many of the sensors beneath it a drone has met, 15 s after it came.
+/// How many of the sensors beneath it a drone has met, 15 s after it came. They have another way to a post.
 fn met_in_a_pass(sensors: usize) -> usize {
     let mut mesh = Mesh::new(1);
+    mesh.meets_few = false;
     let drone = mesh.add(Role::Drone, &[SUB_GHZ]);
     for _ in 0..sensors {
         let sensor = mesh.add(Role::Sensor, &[SUB_GHZ]);
         mesh.connect(drone, sensor, 100.0 + 3.0 * sensor as f64..FOREVER, 0.05);
+        mesh.set_hops(sensor, 3);
     }
     mesh.run_until(115.0 + 3.0 * sensors as f64);
     mesh.nodes[drone].met.len()

@@ -22,7 +22,7 @@ fn around_a_post(hops_of_trucks: u64) -> Mesh {
 }
 
 #[test]
-pub fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
+fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
     let mut mesh = around_a_post(2);
     let pairs = || [0].into_iter().chain(TRUCKS).flat_map(|hub| (1..=SENSORS).map(move |sensor| (hub, sensor)));
     let ways = || pairs().flat_map(|(hub, sensor)| [(hub, sensor), (sensor, hub)]);
@@ -33,10 +33,14 @@ pub fn urgent_backlogs_under_three_hubs_do_not_drown_one_another() {
 }
 
 #[test]
-fn a_posts_own_sensors_call_a_carrier_only_once_it_has_lost_its_trunk() {
-    let mut mesh = around_a_post(0);
-    assert_eq!(TRUCKS.map(|truck| mesh.nodes[truck].met.len()), [0, 0]);
-    mesh.set_hops(TRUCKS[0], 1);
-    mesh.run_until(135.0);
-    assert_eq!(TRUCKS.map(|truck| mesh.nodes[truck].met.len()), [SENSORS, 0]);
+fn a_posts_own_sensors_meet_the_carriers_that_come_and_their_readings_still_go_at_once() {
+    for hops_of_trucks in [0, 1] {
+        let mut mesh = around_a_post(hops_of_trucks);
+        assert_eq!(TRUCKS.map(|truck| mesh.nodes[truck].met.len()), [SENSORS; 2]);
+        for sensor in 1..=SENSORS {
+            mesh.send(sensor, 0, Lane::Normal, 55, 1);
+            mesh.run_until(mesh.seconds() + 3.0);
+            assert_eq!(mesh.nodes[0].received.len(), sensor);
+        }
+    }
 }

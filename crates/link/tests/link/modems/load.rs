@@ -85,7 +85,7 @@ impl Valley {
 }
 
 #[test]
-pub fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
+fn a_valley_that_starts_together_is_soon_joined_and_then_falls_quiet() {
     for (profile, seed) in MODEMS.into_iter().zip(1..) {
         let mut valley = Valley::new(profile, seed);
         let span = frames(profile, 500.0).max(30.0);
@@ -118,7 +118,7 @@ fn ten_times_the_load_that_a_valley_carries_loses_little_and_lets_tasks_pass() {
 }
 
 #[test]
-pub fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
+fn a_crowd_of_200_meets_its_post_whether_or_not_they_hear_one_another() {
     for hear_all in [true, false] {
         let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 200, 0.05);
         for (a, b) in (1..=200).flat_map(|a| (1..a).map(move |b| (a, b))).filter(|_| hear_all) {
@@ -154,7 +154,7 @@ fn a_backlog_keeps_a_lone_link_busy_and_an_urgent_record_passes_it() {
 }
 
 #[test]
-pub fn an_urgent_flood_does_not_starve_the_normal_lane() {
+fn an_urgent_flood_does_not_starve_the_normal_lane() {
     let mut mesh = met_pair(SUB_GHZ, 0.0);
     Lane::ALL.into_iter().for_each(|lane| mesh.flood(1, 0, lane));
     mesh.run_until(160.0);
@@ -179,7 +179,7 @@ fn backlogs_both_ways_share_a_link_and_do_not_saturate_it() {
 
 /// Polls are lost, and other frames pass between a decline and its poll.
 #[test]
-pub fn a_backlog_that_was_declined_is_not_forgotten() {
+fn a_backlog_that_was_declined_is_not_forgotten() {
     let mut mesh = Mesh::new(1);
     for node in 0..4_usize {
         mesh.add(Role::Truck, &[SUB_GHZ]);
@@ -196,7 +196,7 @@ pub fn a_backlog_that_was_declined_is_not_forgotten() {
         mesh.run_until(mesh.seconds() + 99.0);
         let done_at = [0, 3].map(|end| mesh.nodes[end].received.last().unwrap().at).into_iter().fold(0.0, f64::max);
         let frames: Vec<_> =
-            mesh.tape.iter().flatten().filter(|one| one.bytes[0] >= 0x40 && one.at < done_at).collect();
+            mesh.tape.iter().flatten().filter(|one| one.is_of_a_meeting() && one.at < done_at).collect();
         within("longest lull", frames.windows(2).map(|pair| pair[1].at - pair[0].at).fold(0.0, f64::max), ..2.5);
     }
 }

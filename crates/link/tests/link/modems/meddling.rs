@@ -70,7 +70,7 @@ fn heals(seed: u64) {
 }
 
 #[test]
-pub fn meddling_with_handshakes_and_bursts_spoils_no_record_and_leaves_no_trace() {
+fn meddling_with_handshakes_and_bursts_spoils_no_record_and_leaves_no_trace() {
     for seed in 0..std::env::var("LINK_SEEDS").map_or(30, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         heals(seed);

@@ -9,7 +9,7 @@ use super::*;
 
 /// The post answers records at once, as a node does with custody signals, so that many ride on replies.
 #[test]
-pub fn every_record_arrives_through_loss_and_delay_in_both_directions() {
+fn every_record_arrives_through_loss_and_delay_in_both_directions() {
     for seed in 0..40 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let delay = std::time::Duration::from_millis([1, 20, 20, 200, 1000][seed as usize % 5]);
@@ -30,15 +30,15 @@ pub fn every_record_arrives_through_loss_and_delay_in_both_directions() {
 }
 
 #[test]
-fn a_record_and_its_answer_take_two_frames_and_26_bytes_more() {
+fn a_record_and_its_answer_take_two_datagrams() {
     let mut mesh = met_pair(LORA, 0.0);
     mesh.nodes[0].relays.insert(1, 1);
     mesh.run_until(100.0);
     mesh.tape = Some(Vec::new());
     mesh.send(1, 0, Lane::Normal, 50, 1);
     mesh.run_until(130.0);
-    let frames = mesh.tape.iter().flatten().filter(|datagram| datagram.bytes[0] >= 0x40);
-    assert_eq!(frames.map(|frame| frame.bytes.len()).collect::<Vec<_>>(), [63, 63]);
+    let datagrams = mesh.tape.iter().flatten().filter(|datagram| datagram.is_of_a_meeting());
+    assert_eq!(Vec::from_iter(datagrams.map(|datagram| datagram.bytes.len())), [65, 76]);
     assert_eq!(mesh.nodes[1].received.len(), 1);
 }
 
@@ -54,7 +54,7 @@ fn a_dead_peer_is_given_up_in_time_to_take_another_way() {
 }
 
 #[test]
-pub fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
+fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
     let mut mesh = met_pair(SUB_GHZ, 0.3);
     mesh.run_until(7200.0);
     assert!(mesh.nodes.iter().all(|node| node.downs.is_empty()));
@@ -64,7 +64,7 @@ pub fn an_idle_meeting_lasts_through_loss_and_ends_when_the_peer_has_gone() {
 }
 
 #[test]
-pub fn a_peer_that_restarts_is_met_again() {
+fn a_peer_that_restarts_is_met_again() {
     for (profile, restarted) in [(LORA, 0), (LORA, 1), (SUB_GHZ, 0), (SUB_GHZ, 1)] {
         let mut mesh = met_pair(profile, 0.05);
         mesh.run_until(1000.0);
@@ -92,7 +92,7 @@ fn a_passing_carrier_is_met_within_seconds_and_both_ends_see_it_go() {
 }
 
 #[test]
-pub fn a_link_that_works_one_way_is_never_used_and_is_reported() {
+fn a_link_that_works_one_way_is_never_used_and_is_reported() {
     let mut mesh = Mesh::new(1);
     let [post, sensor] = [Role::Post, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(post, sensor, 0, 0.0..FOREVER, 0.0) });
@@ -104,7 +104,7 @@ pub fn a_link_that_works_one_way_is_never_used_and_is_reported() {
 }
 
 #[test]
-pub fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls() {
+fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_calls() {
     let mut mesh = Mesh::new(1);
     let [post, sensor] = [Role::Post, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(post, sensor, 0, 0.0..60.0, 0.0) });
@@ -118,7 +118,7 @@ pub fn a_modem_that_has_gone_deaf_does_not_claim_to_hear_the_neighbour_that_it_c
 }
 
 #[test]
-pub fn a_poor_link_costs_more() {
+fn a_poor_link_costs_more() {
     let cost = |loss| {
         let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 1, loss);
         for reading in 1..100 {
@@ -133,7 +133,7 @@ pub fn a_poor_link_costs_more() {
 }
 
 #[test]
-pub fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
+fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
     let mut mesh = Mesh::new(1);
     let [a, b] = [Role::Truck; 2].map(|role| mesh.add(role, &[SUB_GHZ, TRUNK]));
     mesh.connect(a, b, 0.0..FOREVER, 0.05);
@@ -151,7 +151,7 @@ pub fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems
 }
 
 #[test]
-pub fn a_meeting_that_is_closed_ends_at_both_ends() {
+fn a_meeting_that_is_closed_ends_at_both_ends() {
     let mut mesh = met_pair(SUB_GHZ, 0.0);
     mesh.nodes[0].link.close(id(1));
     mesh.serve(0);
@@ -161,7 +161,7 @@ pub fn a_meeting_that_is_closed_ends_at_both_ends() {
 
 /// A duty cycle or a long delay can keep two ends in step, so that each of their words crosses the other's.
 #[test]
-pub fn of_two_offers_that_cross_one_stands() {
+fn of_two_offers_that_cross_one_stands() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
         let far = Profile { delay: std::time::Duration::from_secs(1), ..MODEMS[3] };
@@ -177,7 +177,7 @@ pub fn of_two_offers_that_cross_one_stands() {
 
 /// The newcomer cannot hear the sender, whose frames drown its beacons. So the receiver has to speak first.
 #[test]
-pub fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
+fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
         let [post, relay, sender] = [Role::Post, Role::Sensor, Role::Truck].map(|role| mesh.add(role, &[LORA]));
@@ -196,7 +196,7 @@ pub fn a_post_can_call_a_node_that_is_receiving_an_urgent_backlog() {
 }
 
 #[test]
-pub fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
+fn a_sensor_whose_calls_to_one_post_fail_soon_calls_another() {
     let seconds_to_meet = |seed| {
         let mut mesh = Mesh::new(seed);
         let [deaf, post, sensor] = [Role::Post, Role::Post, Role::Sensor].map(|role| mesh.add(role, &[LORA]));

@@ -1,16 +1,16 @@
 //! Radios whose frames collide.
 
-pub mod budget;
-pub mod bursts;
+mod budget;
+mod bursts;
 mod carriers;
 mod haste;
-pub mod hubs;
-pub mod load;
-pub mod meddling;
-pub mod meetings;
-pub mod outside;
-pub mod rations;
-pub mod security;
+mod hubs;
+mod load;
+mod meddling;
+mod meetings;
+mod outside;
+mod rations;
+mod security;
 
 use embermesh_bundle::Role;
 use embermesh_radio::Profile;

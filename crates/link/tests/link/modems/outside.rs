@@ -10,7 +10,7 @@ use super::met_pair;
 use crate::mesh::*;
 
 #[test]
-pub fn another_networks_packets_hold_nothing_up() {
+fn another_networks_packets_hold_nothing_up() {
     for kind in ["fixed", "random", "like the post's"] {
         let (mut mesh, mut dice) = (met_pair(LORA, 0.0), ChaCha8Rng::seed_from_u64(1));
         let [post, sensor] = [0, 1].map(|node| mesh.nodes[node].radios[0]);
@@ -38,7 +38,7 @@ pub fn another_networks_packets_hold_nothing_up() {
 }
 
 #[test]
-pub fn a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again() {
+fn a_modem_that_drops_long_frames_is_given_short_ones_until_it_takes_them_again() {
     let mut mesh = Mesh::star(Profile { mtu: 500, ..modem(21_875, 5000) }, [Role::Post, Role::Sensor], 1, 0.0);
     mesh.filter = Some(Box::new(|datagram| datagram.bytes.len() <= 255));
     mesh.run_until(60.0);

@@ -18,7 +18,7 @@ fn rationed(sensors: usize, duty_cycle: f64, loss: f64) -> Mesh {
 
 /// The sender has no airtime when it is invited, so it is polled, and now and then the poll crosses its own request.
 #[test]
-pub fn a_backlog_that_is_short_of_airtime_is_never_forgotten() {
+fn a_backlog_that_is_short_of_airtime_is_never_forgotten() {
     let mut mesh = rationed(3, 0.1, 0.1);
     (1..=3).for_each(|sensor| mesh.flood(sensor, 0, Lane::Normal));
     mesh.run_until(20_000.0);
@@ -30,7 +30,7 @@ pub fn a_backlog_that_is_short_of_airtime_is_never_forgotten() {
 }
 
 #[test]
-pub fn polls_of_such_a_backlog_do_not_hold_back_the_answers_to_it() {
+fn polls_of_such_a_backlog_do_not_hold_back_the_answers_to_it() {
     let mut mesh = rationed(1, 0.1, 0.0);
     mesh.send(1, 0, Lane::Normal, 200, 100);
     while mesh.nodes[0].received.len() < 100 {
@@ -42,7 +42,7 @@ pub fn polls_of_such_a_backlog_do_not_hold_back_the_answers_to_it() {
 }
 
 #[test]
-pub fn tries_of_a_silent_peer_leave_the_savings_alone() {
+fn tries_of_a_silent_peer_leave_the_savings_alone() {
     let mut mesh = rationed(1, 0.01, 0.0);
     let left_s = |mesh: &Mesh| mesh.nodes[1].link.airtime_left(0, mesh.now).unwrap().as_secs_f64();
     let saved_s = left_s(&mesh);

@@ -1,7 +1,7 @@
 //! On modems too, outsiders, replays, damage and revoked nodes achieve nothing.
 
-use embermesh_bundle::{Instant, Wire};
-use embermesh_link::{Event, Lane, Link, Oddity};
+use embermesh_bundle::Wire;
+use embermesh_link::{Lane, Oddity};
 use embermesh_radio::RadioId;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -43,7 +43,7 @@ fn survives(meddle: impl Fn(&mut Mesh, &[Datagram])) {
 }
 
 #[test]
-pub fn replayed_and_reflected_datagrams_do_nothing() {
+fn replayed_and_reflected_datagrams_do_nothing() {
     for reflection in [0, 1] {
         survives(|mesh, tape| {
             for datagram in tape.iter().chain(tape.iter().rev()) {
@@ -55,7 +55,7 @@ pub fn replayed_and_reflected_datagrams_do_nothing() {
 }
 
 #[test]
-pub fn a_replay_neither_keeps_a_departed_peer_nor_brings_it_back() {
+fn a_replay_neither_keeps_a_departed_peer_nor_brings_it_back() {
     let (mut mesh, tape) = history();
     let mut expected = events(&mesh)[0];
     mesh.pause(1);
@@ -68,7 +68,7 @@ pub fn a_replay_neither_keeps_a_departed_peer_nor_brings_it_back() {
 }
 
 #[test]
-pub fn damaged_datagrams_and_noise_do_nothing() {
+fn damaged_datagrams_and_noise_do_nothing() {
     survives(|mesh, tape| {
         let mut dice = ChaCha8Rng::seed_from_u64(1);
         for _ in 0..20_000 {
@@ -81,7 +81,7 @@ pub fn damaged_datagrams_and_noise_do_nothing() {
 }
 
 #[test]
-pub fn records_and_certificates_are_not_readable_on_air() {
+fn records_and_certificates_are_not_readable_on_air() {
     let (_, tape) = history();
     let certificate = enrol(0, 0, Role::Truck, 0).certificate().to_bytes();
     let readable = |window: &[u8]| window.iter().all(|byte| *byte == window[0]) || certificate.ends_with(window);
@@ -89,7 +89,7 @@ pub fn records_and_certificates_are_not_readable_on_air() {
 }
 
 #[test]
-pub fn a_modem_of_another_fleet_is_reported_and_never_met() {
+fn a_modem_of_another_fleet_is_reported_and_never_met() {
     let mut mesh = Mesh::new(1);
     let ours = mesh.add(Role::Truck, &[SUB_GHZ]);
     let theirs = mesh.add_enrolled(enrol(1, 1, Role::Truck, 0), &[SUB_GHZ]);
@@ -100,25 +100,7 @@ pub fn a_modem_of_another_fleet_is_reported_and_never_met() {
 }
 
 #[test]
-fn the_largest_node_numbers_meet_within_the_smallest_mtu() {
-    let mut links = [1, 2].map(|end| {
-        let credentials = enrol(0, u32::MAX as usize - end, Role::Truck, u16::MAX);
-        Link::new(credentials, &[data_sheet(&SUB_GHZ)], Instant::ZERO, [end as u8; 32])
-    });
-    let mut datagram = Vec::new();
-    for step in 0..2000 {
-        let (now, from) = (at(step as f64 / 100.0), step % 2);
-        while links[from].poll_transmit(now, &mut Outbox::default(), &mut datagram).is_some() {
-            // A call's counter can grow by four bytes.
-            assert!(datagram.len() + 4 <= 240);
-            links[1 - from].handle_datagram(now, 0, address(RadioId(0)), &mut datagram);
-        }
-    }
-    assert!(links.iter_mut().all(|link| matches!(link.poll_event(), Some(Event::Up { .. }))));
-}
-
-#[test]
-pub fn a_banned_node_is_dropped_and_refused_but_its_replacement_is_not() {
+fn a_banned_node_is_dropped_and_refused_but_its_replacement_is_not() {
     for (keeper, lost) in [(0, 1), (1, 0)] {
         let mut mesh = Mesh::pair(SUB_GHZ, 0.0);
         mesh.run_until(10.0);

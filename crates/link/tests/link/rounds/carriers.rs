@@ -6,7 +6,7 @@ const ARRIVES_S: f64 = 100.0;
 
 fn with_drones(drones: usize) -> Mesh {
     let mut mesh = Mesh::new(1);
-    mesh.engine = Engine::Rounds;
+    mesh.meets_few = false;
     (0..drones).for_each(|_| _ = mesh.add(Role::Drone, &[SUB_GHZ]));
     mesh
 }

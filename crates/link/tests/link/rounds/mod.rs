@@ -4,13 +4,12 @@ mod carriers;
 mod crowds;
 mod pairs;
 mod security;
-mod shared;
 mod sides;
 
 use std::time::Duration;
 
 use embermesh_bundle::Role;
-use embermesh_link::{Engine, Lane};
+use embermesh_link::Lane;
 use embermesh_radio::Profile;
 
 use crate::mesh::*;
@@ -24,7 +23,7 @@ fn with_jitter(profile: Profile, ms: u64) -> Profile {
 /// A post, and sensors that hear only the post.
 fn star(profile: Profile, duty_cycle: f64, sensors: usize, loss: f64) -> Mesh {
     let mut mesh = Mesh::new(1);
-    (mesh.engine, mesh.duty_cycle) = (Engine::Rounds, duty_cycle);
+    (mesh.meets_few, mesh.duty_cycle) = (false, duty_cycle);
     mesh.add(Role::Post, &[profile]);
     for _ in 0..sensors {
         let node = mesh.add(Role::Sensor, &[profile]);

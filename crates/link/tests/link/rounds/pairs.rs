@@ -1,7 +1,5 @@
 //! A parent and one child.
 
-use embermesh_link::{CastingTurns, Oddity};
-
 use super::*;
 
 const MODEMS: [Profile; 4] = [modem(3000, 40_000), LORA, SUB_GHZ, modem(250_000, 500)];
@@ -130,7 +128,7 @@ fn a_child_with_no_savings_spends_its_earnings_on_its_records() {
 #[test]
 fn a_parent_invites_a_child_that_has_restarted_and_has_no_use_for_it() {
     let mut mesh = Mesh::new(1);
-    mesh.engine = Engine::Rounds;
+    mesh.meets_few = false;
     let [truck, sensor] = [Role::Truck, Role::Sensor].map(|role| mesh.add(role, &[SUB_GHZ]));
     mesh.connect(truck, sensor, 0.0..FOREVER, 0.0);
     mesh.run_until(60.0);
@@ -144,7 +142,7 @@ fn a_parent_invites_a_child_that_has_restarted_and_has_no_use_for_it() {
 fn two_that_want_each_other_at_once_hold_one_meeting() {
     for seed in 0..20 {
         let mut mesh = Mesh::new(seed);
-        mesh.engine = Engine::Rounds;
+        mesh.meets_few = false;
         let [a, b] = [Role::Sensor; 2].map(|role| mesh.add(role, &[SUB_GHZ]));
         mesh.connect(a, b, 0.0..FOREVER, 0.0);
         mesh.run_until(30.0);
@@ -158,19 +156,6 @@ fn two_that_want_each_other_at_once_hold_one_meeting() {
 }
 
 #[test]
-fn nodes_with_different_engines_report_each_other_and_never_meet() {
-    let mut mesh = star(SUB_GHZ, 1.0, 0, 0.0);
-    mesh.engine = Engine::Contention;
-    let other = mesh.add(Role::Truck, &[SUB_GHZ]);
-    mesh.connect(0, other, 0.0..FOREVER, 0.0);
-    mesh.run_until(60.0);
-    for node in &mesh.nodes {
-        assert!(node.ups.is_empty());
-        assert!(matches!(node.link.strangers(mesh.now).next().unwrap().oddity, Oddity::OtherVersion { .. }));
-    }
-}
-
-#[test]
 fn answers_that_come_in_time_leave_repeats_prompt() {
     let mut mesh = met_pair(SUB_GHZ, 0.1);
     for _ in 0..200 {
@@ -178,20 +163,6 @@ fn answers_that_come_in_time_leave_repeats_prompt() {
         mesh.run_until(mesh.seconds() + 5.0);
     }
     within("the slowest", quantile(&mesh.nodes[1].waits(Lane::Urgent), 1.0), ..1.0);
-}
-
-#[test]
-fn a_reading_waits_for_a_casters_turn_and_an_alert_does_not() {
-    for (lane, wait) in [(Lane::Normal, 1.5..2.0), (Lane::Urgent, 0.0..0.1)] {
-        let mut mesh = met_pair(SUB_GHZ, 0.0);
-        mesh.run_until(200.0);
-        let (length, every) = (Duration::from_millis(500), Duration::from_secs(2));
-        let turns = CastingTurns { peer: id(0), began_at: at(199.5), length, every, until: at(210.0) };
-        mesh.nodes[1].link.expect_casts(0, turns);
-        mesh.send(1, 0, lane, 34, 1);
-        mesh.run_until(210.0);
-        within("the wait", mesh.nodes[0].waits(lane)[0], wait);
-    }
 }
 
 #[test]

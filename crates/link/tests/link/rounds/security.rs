@@ -1,8 +1,7 @@
 //! Replays, damage and calls that a captured sensor forges may cost time, but never a record.
 
 use embermesh_bundle::Wire;
-use embermesh_hop::seal::CallSeal;
-use embermesh_hop::wire::{Answer, CALL, Call, Entry};
+use embermesh_hop::wire::{Answer, Call, Entry};
 use embermesh_radio::RadioId;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,14 +9,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::security::{damage, events};
-
-fn fleet_seal() -> CallSeal {
-    CallSeal::of_kind(&enrol(0, 9, Role::Sensor, 0).fleet_key(), CALL, 240)
-}
-
-fn call_in(datagram: &Datagram) -> Option<Call> {
-    Call::from_bytes(fleet_seal().open(&mut datagram.bytes.clone())?).ok()
-}
 
 /// Two nodes that have met three times, across a restart of each, and all that they have sent.
 fn history() -> (Mesh, Vec<Datagram>) {
@@ -75,7 +66,7 @@ fn damaged_datagrams_and_noise_lose_nothing() {
 fn a_forged_acknowledgement_frees_nothing_and_is_not_believed_again_for_an_hour() {
     let (mut mesh, tape) = history();
     let (genuine, mut dice) = (
-        tape.iter().filter(|it| it.from.0 == 0).filter_map(call_in).next_back().unwrap(),
+        tape.iter().filter(|it| it.from.0 == 0).filter_map(Datagram::call).next_back().unwrap(),
         ChaCha8Rng::seed_from_u64(1),
     );
     mesh.filter = Some(Box::new(|_| false));
@@ -101,7 +92,7 @@ fn a_forged_acknowledgement_frees_nothing_and_is_not_believed_again_for_an_hour(
         mesh.tape = Some(Vec::new());
         mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
         mesh.run_until(mesh.seconds() + 1.0);
-        let call = mesh.tape.take().unwrap().iter().find_map(call_in).unwrap();
+        let call = mesh.tape.take().unwrap().iter().find_map(Datagram::call).unwrap();
         assert_eq!(matches!(call.entries[0].answer, Answer::Short { .. }), is_short);
     }
     assert_eq!(events(&mesh)[0], [3, 1, 12]);
@@ -136,7 +127,7 @@ fn a_banned_node_is_dropped_and_refused_but_its_replacement_is_not() {
 
 #[test]
 fn the_largest_node_numbers_meet_within_the_smallest_mtu() {
-    let spec = data_sheet(&SUB_GHZ).with_engine(Engine::Rounds);
+    let spec = data_sheet(&SUB_GHZ);
     let mut links = [(1, Role::Post), (2, Role::Drone)].map(|(end, role)| {
         embermesh_link::Link::new(enrol(0, u32::MAX as usize - end, role, u16::MAX), &[spec], at(0.0), [end as u8; 32])
     });

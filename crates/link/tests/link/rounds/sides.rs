@@ -8,7 +8,7 @@ use super::*;
 /// Two sensors that have met with no route. The second is the child.
 fn island(profile: Profile, loss: f64, seed: u64) -> Mesh {
     let mut mesh = Mesh::new(seed);
-    mesh.engine = Engine::Rounds;
+    mesh.meets_few = false;
     (0..2).for_each(|_| _ = mesh.add(Role::Sensor, &[profile]));
     mesh.connect(0, 1, 0.0..FOREVER, loss);
     while mesh.nodes.iter().any(|node| node.met.is_empty()) {
