@@ -27,7 +27,7 @@ def test_a_seed_that_once_failed_passes(seed):
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/rounds/*.jsonl")), ids=lambda it: it.stem)
 def test_rounds_lose_nothing_at_any_timing(case, tmp_path):
     for varied in at_timings(case, range(20), tmp_path):
-        done = play(BINARY, "sim", "--replay", varied, "--engine", "rounds")
+        done = play(BINARY, "sim", "--replay", varied)
         assert done.returncode == 0, done.stdout + done.stderr
 
 
@@ -53,5 +53,5 @@ def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
 
 @pytest.mark.parametrize("seed", [5000002579, 5000900144, 5000901135, 5010000594])
 def test_a_mesh_at_one_percent_drains_under_rounds(seed):
-    done = play(BINARY, "sim", "--replay", seed, "--engine", "rounds")
+    done = play(BINARY, "sim", "--replay", seed)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -36,8 +36,8 @@ def simulate(workload, out):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-def replay(case, may_show, **settings):
-    done = play(BINARY, "sim", "--replay", case, **settings)
+def replay(case, may_show):
+    done = play(BINARY, "sim", "--replay", case)
     if done.returncode != 0:
         verdict = re.search(r"^The case fails: (.*)", done.stdout, re.MULTILINE)
         assert verdict, done.stdout + done.stderr
@@ -81,13 +81,13 @@ def test_a_seed_of_the_fault_search_passes(seed):
 
 @pytest.mark.parametrize("seed", allowed("rounds.txt"))
 def test_a_seed_passes_under_rounds(seed):
-    replay(seed, allowed("rounds.txt")[seed], EMBERMESH_ENGINE="rounds")
+    replay(seed, allowed("rounds.txt")[seed])
 
 
 def test_a_sensor_whose_post_has_gone_finds_a_second_disk_at_any_timing(tmp_path):
     case = ROOT / "tests/bugs/cases/open-under-rounds/a-sensor-knocks-at-a-post-that-has-gone.jsonl"
     for varied in at_timings(case, range(TIMINGS), tmp_path):
-        replay(varied, {"lost", "owed by no synced disk", "radio saturated"}, EMBERMESH_ENGINE="rounds")
+        replay(varied, {"lost", "owed by no synced disk", "radio saturated"})
 
 
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)

@@ -96,7 +96,7 @@ def test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents
     rig.enrol(f"{POST},post,,\n{RELAY},sensor,,\n{LEAF},leaf,38.5,-122.7\n")
     board, modem = Board(rig, kind, SerialMock(channel, rig.folder)), SerialMock(channel, rig.folder)
     post = rig.start(POST)
-    rig.start(RELAY, f"tuning.engine = 'rounds'\n[radios.lora]\nkiss = '{modem.address}'\n{MODEM}")
+    rig.start(RELAY, f"[radios.lora]\nkiss = '{modem.address}'\n{MODEM}")
     with pytest.raises(Refused, match="leaf"):
         post.send(Outgoing(LEAF, b"a reading"))
 

@@ -118,6 +118,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         );
     }
     println!("{plan}The map: {}", args.out.join("survey.html").display());
-    println!("To play it: embermesh sim {} --engine rounds --out DIR", args.out.join("scenario.toml").display());
+    println!("To play it: embermesh sim {} --out DIR", args.out.join("scenario.toml").display());
     Ok(ExitCode::SUCCESS)
 }

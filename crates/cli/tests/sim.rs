@@ -60,7 +60,7 @@ fn a_list_of_sites_and_a_tile_lead_to_a_judged_run_a_battery_and_a_fleet() {
     for line in [
         "survey sites.csv --terrain N38W123.hgt --radio lora-sf7-500 --region US915 --out plan",
         "compile plan/scenario.toml --out workload",
-        "sim workload --engine rounds --out record",
+        "sim workload --out record",
         "init fleet",
         "enrol fleet --list plan/nodes.csv",
     ] {

@@ -8,15 +8,11 @@ use embermesh_lab::check::Promise;
 use embermesh_lab::explore::Case;
 use embermesh_lab::sim::Mesh;
 use embermesh_lab::{Record, Script, Summary};
-use embermesh_node::{Engine, Tuning};
+use embermesh_node::Tuning;
 use embermesh_trust::Ruling;
 use embermesh_workload::{Contact, Radio, Traffic, Workload};
 
 use crate::*;
-
-fn rounds() -> Options {
-    Options { tuning: Tuning { engine: Engine::Rounds, ..Tuning::default() }, ..Options::default() }
-}
 
 /// The leaves come after the nodes, on a modem of 50 kbit/s.
 fn field(nodes: &[Role], leaves: usize, flash_bytes: u64, duration_s: f64) -> Workload {
@@ -41,7 +37,7 @@ fn row(from: u32, to: u32, kind: Class, (at_s, count, every_s): (f64, u64, f64))
 
 fn play(workload: Workload) -> (Record, Summary) {
     let script = Arc::new(Script::new(workload));
-    let mut mesh = Mesh::new(Arc::clone(&script), rounds()).unwrap();
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
@@ -58,7 +54,8 @@ fn delivers_all(workload: Workload, excused: Option<Promise>) -> (Record, Summar
 
 /// Node 1 is a post, and the last is a leaf that runs its tasks. Each hears the next.
 fn chain(nodes: &[Role]) -> Harness {
-    let (mut mesh, leaf) = (Harness::packing(field(nodes, 1, 64 << 10, 0.0), rounds()), nodes.len() as u32 + 1);
+    let (mut mesh, leaf) =
+        (Harness::packing(field(nodes, 1, 64 << 10, 0.0), Options::default()), nodes.len() as u32 + 1);
     mesh.mesh().act(NodeId(leaf), Action::StartApplication).unwrap();
     (1..leaf).for_each(|node| mesh.connect(node, node + 1));
     mesh.run_for(60.0);
@@ -210,7 +207,7 @@ fn a_leaf_confirms_the_clock_of_a_post_that_has_no_other_neighbour() {
 fn a_skip_outlasts_a_reset_and_a_stale_hello_gives_no_date() {
     for name in ["20000000978", "20000002026"] {
         let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();
-        assert_eq!(Case::from_script(&script, rounds().tuning).unwrap().symptoms(), [], "case {name}");
+        assert_eq!(Case::from_script(&script, Tuning::default()).unwrap().symptoms(), [], "case {name}");
     }
 }
 

@@ -231,9 +231,9 @@ fn a_scenario_that_exceeds_its_channel_or_its_duty_cycle_says_which_and_where() 
     };
     assert_eq!(strains(14, 0.1) + &strains(52, 1.0), "");
     assert!(
-        strains(16, 0.1).ends_with("node 2 would send for about 9.5% of the time, and its duty cycle sustains 8.8%")
+        strains(16, 0.1).ends_with("node 2 would send for about 9.6% of the time, and its duty cycle sustains 8.8%")
     );
-    assert!(strains(70, 1.0).contains("the channel at node 2 would be about 83% busy"));
+    assert!(strains(70, 1.0).contains("the channel at node 2 would be about 84% busy"));
 }
 
 #[test]

@@ -57,9 +57,8 @@ fn star(faults: Vec<Fault>) -> Workload {
 
 /// Every message must arrive, and each that is accepted from `recovered_s` on within 30 s.
 fn assert_recovers(faults: Vec<Fault>, recovered_s: f64) {
-    let (script, tuning) =
-        (Arc::new(Script::new(star(faults))), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() }).unwrap();
+    let script = Arc::new(Script::new(star(faults)));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));

@@ -6,7 +6,6 @@ use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::check::Promise;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
-use embermesh_node::{Engine, Tuning};
 use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
 
 const POST: NodeId = NodeId(1);
@@ -51,8 +50,8 @@ fn role(index: u32) -> Role {
 
 /// Returns when each message was accepted, and how long it took. All must arrive, and only the 30 s may be broken.
 fn play(workload: Workload) -> Vec<(f64, f64)> {
-    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() }).unwrap();
+    let script = Arc::new(Script::new(workload));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let (record, inside) = mesh.finish().unwrap();
     let summary = Summary::new(&script, &record, Some(&inside));
@@ -73,9 +72,8 @@ fn assert_second_disks_when_the_post_dies(sensors: u32, radio: (u64, f64), duty_
         let death = Fault { at_s, node: POST, kind: FaultKind::Kill, for_s: 200.0, value: 0.0 };
         let mut workload = Workload { seed, faults: vec![death], ..cell(sensors, true, radio, duty_cycle) };
         workload.traffic.iter_mut().for_each(|row| (row.at_s, row.count) = (row.at_s + 300.0, 16));
-        let (script, tuning) =
-            (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-        let options = Options { tuning, demands_second_disks: true, ..Options::default() };
+        let script = Arc::new(Script::new(workload));
+        let options = Options { demands_second_disks: true, ..Options::default() };
         let mut mesh = Mesh::new(Arc::clone(&script), options).unwrap();
         mesh.run_until(script.workload.duration_s).unwrap();
         let (record, mut inside) = mesh.finish().unwrap();

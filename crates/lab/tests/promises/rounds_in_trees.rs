@@ -7,7 +7,6 @@ use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::check::Promise;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
-use embermesh_node::{Engine, Tuning};
 use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
 
 const POST: NodeId = NodeId(1);
@@ -50,9 +49,8 @@ pub fn waits_s(workload: Workload, from_s: f64) -> Vec<f64> {
 
 /// The same, with the bytes on air by kind.
 fn play(workload: Workload, from_s: f64) -> (Vec<f64>, BTreeMap<String, i64>) {
-    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-    let mut mesh =
-        Mesh::new(Arc::clone(&script), Options { tuning, counts_kinds: true, ..Options::default() }).unwrap();
+    let script = Arc::new(Script::new(workload));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options { counts_kinds: true, ..Options::default() }).unwrap();
     mesh.run_until(script.workload.duration_s).unwrap();
     let bytes = mesh.spending().bytes_by_kind().into_iter().collect();
     let (record, inside) = mesh.finish().unwrap();
@@ -146,6 +144,6 @@ fn a_post_finds_devices_that_send_nothing_without_asking_each_sensor() {
 fn a_call_that_welcomes_many_to_far_seats_keeps_to_the_mtu() {
     let mut workload = mesh(&road(300), f64::INFINITY, 0.0);
     workload.radios[0] = Radio { rate_bps: 50_000, overhead_us: 2000.0, ..workload.radios[0].clone() };
-    let (script, tuning) = (Arc::new(Script::new(workload)), Tuning { engine: Engine::Rounds, ..Tuning::default() });
-    Mesh::new(script, Options { tuning, ..Options::default() }).unwrap().run_until(12.0).unwrap();
+    let script = Arc::new(Script::new(workload));
+    Mesh::new(script, Options::default()).unwrap().run_until(12.0).unwrap();
 }

@@ -7,16 +7,13 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::Script;
 use embermesh_lab::faults::Action::{Kill, Start};
 use embermesh_lab::sim::{Harness, Mesh, Options};
-use embermesh_node::Tuning;
 use embermesh_workload::{Radio, Workload};
 
 const DAY_S: f64 = 86_400.0;
 
-/// The modems are named for their engines.
-fn radios() -> [Radio; 3] {
-    let modem =
-        |name| Radio { shared: true, collisions: true, overhead_us: 2000.0, ..Radio::ideal(name, 50_000, 20.0, 240) };
-    [Radio::ideal("ip", 1_000_000, 5.0, 1200), modem("contention"), modem("rounds")]
+fn radios() -> [Radio; 2] {
+    let ideal = Radio::ideal("modem", 50_000, 20.0, 240);
+    [Radio::ideal("ip", 1_000_000, 5.0, 1200), Radio { shared: true, collisions: true, overhead_us: 2000.0, ..ideal }]
 }
 
 fn workload(roles: &[Role], radio: &Radio, period_s: f64) -> Workload {
@@ -33,8 +30,7 @@ fn play_on(radios: &[Radio], roles: &[Role], links: &[(u32, u32)], period_s: f64
     for radio in radios {
         for (place, seed) in [0.02, 0.15, 0.4, 0.65, 0.9].into_iter().zip(1..) {
             println!("on {}, at {place} of the period", radio.name);
-            let tuning = Tuning { engine: radio.name.parse().unwrap_or_default(), ..Tuning::default() };
-            let options = Options { tuning, counts_kinds: true, ..Options::default() };
+            let options = Options { counts_kinds: true, ..Options::default() };
             let mut mesh = Harness::of(Workload { seed, ..workload(roles, radio, period_s) }, options);
             for node in 2..=roles.len() as u32 {
                 mesh.run_for(0.27 * period_s);
@@ -122,7 +118,7 @@ fn a_backlog_on_ip_radios_keeps_its_relays_awake_and_they_then_sleep_again() {
 #[test]
 #[should_panic(expected = "part of it waits")]
 fn a_backlog_on_modems_keeps_its_relays_awake_and_they_then_sleep_again() {
-    backlog_crosses_in_one_waking(&radios()[1..2]);
+    backlog_crosses_in_one_waking(&radios()[1..]);
 }
 
 fn backlog_crosses_in_one_waking(radios: &[Radio]) {
@@ -161,10 +157,9 @@ fn an_island_that_joins_on_another_rota_time_is_found() {
     });
 }
 
-/// Rounds miss the 30 s at one of the five places: see journal/sleep-and-casts-in-rounds.md.
 #[test]
 fn two_meshes_that_each_have_a_post_find_each_other_when_a_message_needs_it() {
-    play_on(&radios()[..2], &[Post, Sensor, Sensor, Post], &[(1, 2), (3, 4)], 10.0, |mesh| {
+    play(&[Post, Sensor, Sensor, Post], &[(1, 2), (3, 4)], 10.0, |mesh| {
         mesh.connect(2, 3);
         mesh.run_for(60.0);
         let id = send(mesh, 1, 3, Class::Task);
@@ -178,7 +173,7 @@ fn two_meshes_that_each_have_a_post_find_each_other_when_a_message_needs_it() {
 fn the_readings_of_a_long_branch_on_modems_are_prompt() {
     let (roles, mut links) = (chain(51).0, chain(21).1);
     links.extend((22..=51).map(|leaf| (2 + leaf % 20, leaf)));
-    play_on(&radios()[1..2], &roles, &links, 10.0, |mesh| {
+    play_on(&radios()[1..], &roles, &links, 10.0, |mesh| {
         let (mut ids, mut is_prompt) = (Vec::new(), true);
         for second in 0..900_usize {
             let body: [u8; 60] = std::array::from_fn(|place| (place * place * (2 * second + 1) / 7) as u8);

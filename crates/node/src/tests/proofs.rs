@@ -6,7 +6,6 @@ use embermesh_bundle::Class::Reading;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{MessageId, NodeId, Ranges};
 use embermesh_keyring::Verified;
-use embermesh_link::Engine;
 use embermesh_wire::{Notice, Pending, SharedNotice, Tally};
 
 use super::mesh::Mesh;
@@ -91,10 +90,6 @@ fn an_unsigned_receipt_counts_only_from_the_post_to_the_source_and_from_the_sour
     };
     assert_eq!(Vec::from_iter(pairs.filter(is_taken)), [(1, 2), (2, 3), (2, 4)]);
 
-    mesh.core(2).relaying().herald().hear_in_person(NodeId(1), word.clone());
-    assert!(mesh.owes(2, id), "only rounds have unsigned receipts");
-
-    mesh.core(2).common_mut().tuning.engine = Engine::Rounds;
     // A parcel or a control message may come from anybody.
     mesh.core(2).relaying().herald().hear_notice(NodeId(1), word.clone(), None);
     mesh.core(2).relaying().herald().hear_in_person(NodeId(3), word.clone());
