@@ -1,6 +1,6 @@
 """Plays a valley of 24 real nodes on one kind of stand-in, under a steady load, and prints how long messages waited.
 
-    PYTHONPATH=clients/python:tests:tests/daemon python experiments/modem_valley.py meshcore lora-sf9-500 rounds
+    PYTHONPATH=clients/python:tests:tests/daemon python experiments/modem_valley.py meshcore lora-sf9-500
 
 The nodes have two minutes to meet, and two calm ones. Then come a jam of 20 s, a reset of the post's modem and a relay's
 kill, and a minute and a half to recover. It fails if a promise is broken.
@@ -59,7 +59,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=KINDS)
     parser.add_argument("preset")
-    parser.add_argument("engine", choices=["contention", "rounds"])
     parser.add_argument("--every-s", type=int, default=30, help="the time between a sensor's readings")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--more", default="", help="another key for the radios, such as jitter_ms=40")
@@ -68,7 +67,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         rig, ether = Rig(Path(folder)), Ether()
         try:
-            valley = Valley(rig, ether, [args.kind], args.preset, args.engine, args.seed, args.more)
+            valley = Valley(rig, ether, [args.kind], args.preset, args.seed, args.more)
             report(valley, play(valley, args.every_s))
         finally:
             rig.close()

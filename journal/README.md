@@ -202,6 +202,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Rounds in trees](rounds-in-trees.md)
 - [Rounds among carriers](rounds-among-carriers.md)
 - [Rounds where the mesh is calm](rounds-when-calm.md)
+- [Rounds on real processes, and the jitter that nobody states](rounds-on-real-processes.md)
 - [Metered radios](metered-radios.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 

@@ -30,17 +30,15 @@ def ether(rig):
     assert {misuse for it in ether.stations if it.driver != "meshcore" for misuse in it.misuses} == set()
 
 
-def start(rig, node, station, preset=PRESET, engine="contention", more=""):
-    configure(rig, node, station, preset, engine, more)
+def start(rig, node, station, preset=PRESET, more=""):
+    configure(rig, node, station, preset, more)
     return rig.restart(node)
 
 
-def pair(rig, ether, kinds, preset=PRESET, engine="contention"):
+def pair(rig, ether, kinds, preset=PRESET):
     stations = [plug_in(kind, ether, rig.folder) for kind in kinds]
     rig.enrol()
-    # Turns must allow for the true jitter. A stand-in's is that of this machine, which may be busy.
-    more = "jitter_ms = 400" if engine == "rounds" else ""
-    return [start(rig, node, station, preset, engine, more) for node, station in enumerate(stations, 1)]
+    return [start(rig, node, station, preset) for node, station in enumerate(stations, 1)]
 
 
 def passes(sensor, post, body):
@@ -61,17 +59,17 @@ def fault(node):
 
 
 @pytest.mark.parametrize(
-    ("kinds", "preset", "engine"),
+    ("kinds", "preset"),
     [
-        (["rnode-usb", "rnode-wifi"], "lora-sf9-500", "contention"),
-        (["rnode-wifi", "meshcore"], "lora-sf7-250", "rounds"),
-        (["meshcore", "sx1262"], "lora-sf7-500", "contention"),
-        (["sx1262", "rnode-usb"], "lora-sf5-500", "rounds"),
-        (["sx1262", "sx1262"], "fsk-50", "rounds"),
+        (["rnode-usb", "rnode-wifi"], "lora-sf9-500"),
+        (["rnode-wifi", "meshcore"], "lora-sf7-250"),
+        (["meshcore", "sx1262"], "lora-sf7-500"),
+        (["sx1262", "rnode-usb"], "lora-sf5-500"),
+        (["sx1262", "sx1262"], "fsk-50"),
     ],
 )
-def test_a_radio_from_the_box_is_set_up_and_is_so_again_after_a_reset(rig, ether, kinds, preset, engine):
-    post, sensor = pair(rig, ether, kinds, preset, engine)
+def test_a_radio_from_the_box_is_set_up_and_is_so_again_after_a_reset(rig, ether, kinds, preset):
+    post, sensor = pair(rig, ether, kinds, preset)
     passes(sensor, post, bytes(range(256)))
     for station in ether.stations:
         ether.call(station.reset)
@@ -224,7 +222,7 @@ def test_signals_show_in_the_status_the_metrics_the_console_and_a_range_test(rig
     ("kinds", "preset"), [(KINDS[:2], "lora-sf6-500"), (["meshcore"], "lora-sf6-500"), (["sx1262"], "fsk-50")]
 )
 def test_a_valley_keeps_its_promises_through_a_jam_a_reset_and_a_kill(rig, ether, kinds, preset):
-    valley = Valley(rig, ether, kinds, preset, "contention")
+    valley = Valley(rig, ether, kinds, preset)
     valley.send_a_round()
     valley.run_until(lambda: len(valley.arrivals) > len(valley.sent) / 2)
     ether.is_jammed = True

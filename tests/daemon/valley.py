@@ -24,9 +24,9 @@ def plug_in(kind: str, ether: Ether, folder: Path) -> Station:
     return RNode(ether, None, free_port()) if kind == "rnode-wifi" else RNode(ether, port)
 
 
-def configure(rig: Rig, node: int, station: Station, preset: str, engine: str = "contention", more: str = "") -> None:
+def configure(rig: Rig, node: int, station: Station, preset: str, more: str = "") -> None:
     channel = f"region = 'AU915'\nfrequency = 920.5\npreset = '{preset}'\ntx_power_dbm = 20"
-    settings = f"tuning.engine = '{engine}'\n[radios.lora]\n{station.settings}\n{channel}\n{more}"
+    settings = f"[radios.lora]\n{station.settings}\n{channel}\n{more}"
     (rig.home(node) / "node.toml").write_text(settings)
     rig.environment |= station.environment
 
@@ -38,16 +38,14 @@ def within_two_hops(one: int, other: int) -> bool:
 
 
 class Valley:
-    def __init__(
-        self, rig: Rig, ether: Ether, kinds: list[str], preset: str, engine: str, seed: int = 1, more: str = ""
-    ) -> None:
+    def __init__(self, rig: Rig, ether: Ether, kinds: list[str], preset: str, seed: int = 1, more: str = "") -> None:
         self.rig, self.ether, self.chance, self.numbers = rig, ether, random.Random(seed), range(1, CORNER + 1)
         ether.hears, ether.loss = within_two_hops, 0.03
         ether.chance.seed(seed)
         rig.enrol("1,post,,\n" + "".join(f"{node},sensor,,\n" for node in self.numbers[1:]))
         self.stations = {node: plug_in(kinds[node % len(kinds)], ether, rig.folder) for node in self.numbers}
         for node, station in self.stations.items():
-            configure(rig, node, station, preset, engine, more)
+            configure(rig, node, station, preset, more)
         self.nodes: dict[int, Node] = {node: rig.restart(node) for node in self.numbers}
         self.positions: dict[tuple[int, str], str | None] = defaultdict(lambda: None)
         self.sent: dict[str, tuple[int, Outgoing, float]] = {}

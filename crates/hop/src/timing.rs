@@ -126,9 +126,9 @@ impl Timing {
         self.lag + PAUSE + self.guard() + self.frame()
     }
 
-    /// The step in which a frame says how long its round goes on.
+    /// The step in which a frame says how long its round goes on. All on a channel must agree on it, whatever their jitter.
     pub fn hold_step(&self) -> Duration {
-        (self.frame() / 8).clamp(Duration::from_millis(2), Duration::from_millis(24)).max(self.jitter / 16)
+        (self.frame() / 8).clamp(Duration::from_millis(2), Duration::from_millis(24))
     }
 
     fn frames_in(&self, bytes: usize) -> u32 {

@@ -43,6 +43,10 @@ impl Outbound for Tap<'_> {
         self.source.is_worth_a_meeting(peer, banner)
     }
 
+    fn offers_another_post(&self, banner: &[u8]) -> bool {
+        self.source.offers_another_post(banner)
+    }
+
     fn lacks_second_disk(&mut self) -> bool {
         self.source.lacks_second_disk()
     }

@@ -159,6 +159,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_plain_modem_is_taken_to_be_prompt() {
+        let radio = "[radios.field]\nkiss = '/dev/ttyUSB0'\nrate_bps = 50000\nmtu = 240\noverhead_us = 2000";
+        let [unsaid, prompt] = ["", "jitter_ms = 20"]
+            .map(|key| toml::from_str::<Settings>(&format!("{radio}\n{key}")).unwrap().radios["field"].spec().kind);
+        assert_eq!(unsaid, prompt);
+    }
+
+    #[test]
     fn a_setting_that_cannot_do_what_it_seems_to_is_warned_of() {
         let radio = "[radios.lora]\nkiss = '/dev/ttyUSB0'\nrate_bps = 5470\nmtu = 240\noverhead_us = 20000";
         let power = "[power]\nsleep_command = ['rtcwake', '{seconds}']\n";

@@ -21,8 +21,9 @@ const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
 const DUTY_CYCLES: RangeInclusive<f64> = 0.001..=1.0;
 const MOST_OVERHEAD_US: u64 = 10_000_000;
 const MOST_JITTER_MS: u64 = 10_000;
-/// A stock RNode's. Too much only costs capacity, but with too little the turns on a channel overlap.
-const USUAL_JITTER: Duration = Duration::from_millis(400);
+/// A prompt serial modem's. A node finds out if it has more, and not if it has less.
+/// See journal/rounds-on-real-processes.md.
+const USUAL_JITTER: Duration = Duration::from_millis(20);
 /// An idle link takes half of it.
 const LEAST_BYTES_A_DAY: u64 = 200_000;
 const USUAL_BAUD: u32 = 115_200;

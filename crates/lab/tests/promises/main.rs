@@ -67,6 +67,7 @@ mod stranded;
 mod stranding;
 mod tasks;
 mod traces;
+mod two_cells;
 mod unused_bookings;
 
 use std::time::Duration;

@@ -188,6 +188,7 @@ impl Cell {
         if self.meetings.remove(&peer).is_some() {
             tracing::debug!(%peer, "parted");
             self.neighbours.residents.remove(&peer);
+            self.neighbours.speakers.remove(&self.station.handle_of(peer));
             self.events.push_back(Event::Down { peer });
         }
         self.neighbours.has_changed = true;

@@ -64,6 +64,7 @@ impl Cell {
             }
             self.speaker = self.sleepers.with_handle(head.from);
             self.hear_sign_of_life(head.from);
+            self.greet(head.from);
             head.is_in_turn.then(|| self.neighbours.hear_turn(head.to, &self.station));
             return self.overhear(head.to, head.hold, head.is_in_turn);
         };

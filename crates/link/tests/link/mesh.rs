@@ -180,6 +180,8 @@ pub struct Mesh {
     pub now: Instant,
     /// Of the nodes that are added from now on.
     pub duty_cycle: f64,
+    /// What their settings say in place of the truth.
+    pub stated_jitter: Option<Duration>,
     /// A modem leaves it to its caller whom to meet. With this, each node that has one wants all of a few.
     pub meets_few: bool,
     pub sent_bytes: usize,
@@ -205,6 +207,7 @@ impl Mesh {
             nodes: Vec::new(),
             now: Instant::ZERO,
             duty_cycle: 1.0,
+            stated_jitter: None,
             meets_few: true,
             sent_bytes: 0,
             sent_datagrams: 0,
@@ -240,7 +243,8 @@ impl Mesh {
 
     pub fn add_enrolled(&mut self, credentials: Credentials, profiles: &[Profile]) -> usize {
         let node = self.nodes.len();
-        let spec = |profile| RadioSpec { duty_cycle: self.duty_cycle, ..data_sheet(profile) };
+        let stated = |profile: &Profile| Profile { jitter: self.stated_jitter.unwrap_or(profile.jitter), ..*profile };
+        let spec = |profile| RadioSpec { duty_cycle: self.duty_cycle, ..data_sheet(&stated(profile)) };
         let specs: Vec<_> = profiles.iter().map(spec).collect();
         self.owners.extend((0..profiles.len()).map(|radio| (node, radio)));
         let link = Link::new(credentials.clone(), &specs, self.now, self.fresh_seed());

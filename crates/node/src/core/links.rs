@@ -234,6 +234,10 @@ impl Outbound for Core {
         crate::relay::is_worth_a_meeting(&self.common, peer, banner)
     }
 
+    fn offers_another_post(&self, banner: &[u8]) -> bool {
+        crate::relay::offers_another_post(&self.common, banner)
+    }
+
     fn lacks_second_disk(&mut self) -> bool {
         self.relay.lacks_second_disk(&self.common)
     }

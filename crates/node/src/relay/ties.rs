@@ -133,11 +133,18 @@ impl Ties {
 
 /// Whether a neighbour leads to something other than the nearest post: to a post that is out of reach, or to what a message waits for.
 pub fn is_worth_a_meeting(common: &Common, peer: NodeId, banner: &[u8]) -> bool {
-    let banner: Banner = embermesh_bundle::Reader::new(banner).get().unwrap_or_default();
     let is_awaited = |to| common.flows.range(flows_to(to)).any(|(_, flow)| !flow.active().is_empty());
-    let is_needed =
-        |post| common.router.route(post).is_none() || is_awaited(post) && common.router.nearest_post() != Some(post);
-    is_awaited(peer) || banner.posts.iter().any(|&(post, _)| post != common.me && is_needed(post))
+    let is_needed = |post| is_awaited(post) && common.router.nearest_post() != Some(post);
+    is_awaited(peer) || offers_another_post(common, banner) || posts_on(banner, common.me).any(is_needed)
+}
+
+pub fn offers_another_post(common: &Common, banner: &[u8]) -> bool {
+    posts_on(banner, common.me).any(|post| common.router.route(post).is_none())
+}
+
+fn posts_on(banner: &[u8], me: NodeId) -> impl Iterator<Item = NodeId> {
+    let banner: Banner = embermesh_bundle::Reader::new(banner).get().unwrap_or_default();
+    banner.posts.into_iter().map(|(post, _)| post).filter(move |post| *post != me)
 }
 
 fn own_rank(common: &Common) -> Rank {

@@ -7,9 +7,10 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
-use embermesh_hop::wire::{CUT_OFF, Depth};
+use embermesh_hop::wire::{CUT_OFF, Depth, Handle};
 use rand::Rng;
 
+use crate::cell::Cell;
 use crate::duty::Duty;
 use crate::ip::FEW;
 
@@ -99,6 +100,17 @@ impl Beacons {
         let seeking = SEEKING_PAUSE.max(station.timing.frame() * SEEKING_FRAMES);
         self.seeking_at = station.now + seeking.mul_f32(part);
         (self.doublings, self.answer_at) = (self.doublings.saturating_add(1), None);
+    }
+}
+
+impl Cell {
+    /// A frame for another node has been heard. Its sender may be in the cell of a post to which nothing here leads, and on LoRa
+    /// the next beacon of either is minutes away. In a crowd, somebody's is always near.
+    pub(in crate::cell) fn greet(&mut self, sender: Handle) {
+        let has_come = self.neighbours.speakers.insert(sender) && self.neighbours.all_heard_by < self.station.now;
+        if has_come && self.crowd() <= FEW && self.identity.credentials.posts().nth(1).is_some() {
+            self.beacons.hurry(self.crowd(), &mut self.station);
+        }
     }
 }
 

@@ -42,9 +42,13 @@ impl Cell {
         // A meeting costs air for ever after, since each piece of news crosses it. So with a route, one that brings no better route
         // is made only for a second disk, or for another destination. On a busy channel even those would hold up the others.
         // So would an island that formed just before its route came, and its copies would then drown the joins of those who bring that.
-        let is_untimely =
-            self.station.floor.was_contended(now) || depth == CUT_OFF && now < self.neighbours.expects_route_until;
-        let is_content = depth != CUT_OFF && !source.lacks_second_disk();
+        // But a channel may stay busy for good, and an only copy cannot wait for a minute after it has ceased to be.
+        let (floor, lacks_second_disk) = (&self.station.floor, source.lacks_second_disk());
+        let is_alone = self.meetings.is_empty() && lacks_second_disk;
+        let is_busy = if is_alone { floor.is_contended(now) } else { floor.was_contended(now) };
+        let is_untimely = is_busy || depth == CUT_OFF && now < self.neighbours.expects_route_until;
+        let is_content = depth != CUT_OFF && !lacks_second_disk;
+        let is_a_bridge = |it: &Neighbour| depth != CUT_OFF && source.offers_another_post(&it.banner);
         let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
         let is_stranded = |it: &Neighbour| it.depth == CUT_OFF && self.station.role == Role::Post;
         let uplink = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
@@ -59,7 +63,7 @@ impl Cell {
         let is_timely = |it: &Neighbour| match depth.saturating_sub(it.depth_offered()) {
             _ if it.role != Role::Sensor => true,
             _ if may_bridge && !is_dear(it) => true,
-            0 if is_untimely && !is_stranded(it) || is_needless(it) => false,
+            0 if is_untimely && !is_stranded(it) && !is_a_bridge(it) || is_needless(it) => false,
             0 => !is_dear(it) || self.meetings.is_empty() || source.is_worth_a_meeting(it.party.node, &it.banner),
             _ if depth == CUT_OFF => true,
             1 if is_dear(it) => false,

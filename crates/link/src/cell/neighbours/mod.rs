@@ -115,6 +115,8 @@ pub struct Neighbours {
     pub residents: BTreeSet<NodeId>,
     /// The first few that have been heard to join a hub.
     pub joiners: BTreeSet<NodeId>,
+    /// Those whose frames it has overheard since it last parted from them.
+    pub speakers: BTreeSet<Handle>,
 }
 
 impl Neighbours {

@@ -131,7 +131,7 @@ impl Parent {
             return Step::WaitUntil(affords_at);
         }
         let jitters = seats.iter().map(|seat| self.members[usize::from(*seat)].jitter);
-        let guard = timing.guard() - timing.jitter + jitters.max().unwrap_or_default();
+        let guard = timing.guard() - timing.jitter + jitters.fold(self.jitter.measured, Duration::max);
         let pause = Pace::pause(crowd * u32::from(is_crowd), duty, now, &timing);
         let mut room = Room {
             call_bytes: call_bytes.unwrap_or(0),

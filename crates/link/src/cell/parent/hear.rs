@@ -62,7 +62,10 @@ impl Parent {
                 let allowed = station.timing.lag + station.timing.guard();
                 let unused = last_turn.map(|turn| turn.saturating_sub(station.timing.airtime(frame.len())));
                 let planned = unused.map_or(station.end_of(head.hold), |unused| now + unused);
-                station.handle_round_trip(planned + allowed - round.ends_at);
+                let time = planned + allowed - round.ends_at;
+                station.handle_round_trip(time);
+                // Amid other cells, a late answer says nothing of the modems.
+                (!station.is_amid_rivals()).then(|| self.jitter.handle_round_trip(time, &mut station.timing));
             }
             let given =
                 member.given.filter(|given| head.is_in_turn && given.frames(station) == 1 && !given.asked.is_lent);

@@ -6,6 +6,7 @@
 //! | `leaf` | a child that listens only after it has spoken |
 //! | `hear` | frames and joins |
 //! | `due`, `pace` | when it calls, and the gaps that it leaves |
+//! | `jitter` | widening the guards for modems that are less prompt than was stated |
 //! | `intake` | holding turns back while this node has a backlog |
 //! | `reply` | answering at once, where it takes no bookings |
 //! | `schedule` | who gets what |
@@ -22,6 +23,7 @@ mod close;
 mod due;
 mod hear;
 mod intake;
+mod jitter;
 mod leaf;
 mod member;
 mod pace;
@@ -45,6 +47,7 @@ use self::backlog::Bursts;
 pub use self::call::{Heading, Lent};
 pub use self::due::LEAST_CALL_BYTES;
 use self::intake::Intake;
+use self::jitter::Jitter;
 use self::member::{Member, Owed, Reply};
 use self::pace::Pace;
 pub use self::pace::ROUND;
@@ -78,6 +81,7 @@ pub struct Parent {
     shown_by: Instant,
     disowned: Disowned,
     intake: Intake,
+    jitter: Jitter,
     bursts: Bursts,
     pub work: thrift::Work,
     /// While it is hushed, the least window of its calls.

@@ -4,7 +4,10 @@ use super::*;
 
 /// Its sensors have met the post, and have learnt their beats.
 fn settled(profile: Profile, sensors: usize) -> Mesh {
-    let mut mesh = star(profile, 1.0, sensors, 0.05);
+    settle(star(profile, 1.0, sensors, 0.05))
+}
+
+fn settle(mut mesh: Mesh) -> Mesh {
     run_until_met(&mut mesh);
     read(&mut mesh, 12, |_| {});
     mesh.nodes[0].received.clear();
@@ -22,12 +25,16 @@ fn a_lora_post_takes_150_readings_in_each_30_s() {
 }
 
 #[test]
-fn a_modem_with_400_ms_of_jitter_serves_30() {
-    let mut mesh = settled(with_jitter(LORA, 400), 30);
-    read(&mut mesh, 20, |_| {});
-    let waits = mesh.nodes[0].waits(Lane::Normal);
-    within("the readings", waits.len() as f64, 590.0..);
-    within("their p99", quantile(&waits, 0.99), ..25.0);
+fn a_modem_with_400_ms_of_jitter_serves_30_whether_or_not_its_settings_say_so() {
+    for stated_ms in [400, 20] {
+        let mut mesh = Mesh::new(1);
+        mesh.stated_jitter = Some(Duration::from_millis(stated_ms));
+        let mut mesh = settle(star_in(mesh, with_jitter(LORA, 400), 30, 0.05));
+        read(&mut mesh, 20, |_| {});
+        let waits = mesh.nodes[0].waits(Lane::Normal);
+        within("the readings", waits.len() as f64, 590.0..);
+        within("their p99", quantile(&waits, 0.99), ..25.0);
+    }
 }
 
 #[test]

@@ -23,7 +23,12 @@ fn with_jitter(profile: Profile, ms: u64) -> Profile {
 /// A post, and sensors that hear only the post.
 fn star(profile: Profile, duty_cycle: f64, sensors: usize, loss: f64) -> Mesh {
     let mut mesh = Mesh::new(1);
-    (mesh.meets_few, mesh.duty_cycle) = (false, duty_cycle);
+    mesh.duty_cycle = duty_cycle;
+    star_in(mesh, profile, sensors, loss)
+}
+
+fn star_in(mut mesh: Mesh, profile: Profile, sensors: usize, loss: f64) -> Mesh {
+    mesh.meets_few = false;
     mesh.add(Role::Post, &[profile]);
     for _ in 0..sensors {
         let node = mesh.add(Role::Sensor, &[profile]);

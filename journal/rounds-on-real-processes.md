@@ -1,0 +1,42 @@
+# Rounds on real processes
+
+Every audit of real processes on rounds had been late. Groups' files stayed at 0% for minutes, and the cells of two posts stayed apart. The simulator
+showed neither. So the audits' meshes, loads and faults were drawn as workloads, and played in virtual time: *mixed* has 6 to 11 nodes with fickle links,
+and *audit* has the twelve of `audit/`. Both are at 50 kbit/s. A run is late if a message comes over 90 s after the heal, or over 30 s after it was sent.
+
+## The default jitter
+
+With 5 ms of jitter, the twins were hardly later on rounds than on contention. The difference was in the settings. The audits give no `jitter_ms`, nor does any
+file that was written for 0.6.0, and the default was a stock RNode's 400 ms. That is ten frames at 50 kbit/s. The guards counted as load, so the objects
+found no free air, and no sensor found the channel calm enough for a second meeting. The comment said that too much only costs capacity, which was wrong.
+
+| stated, true (ms) | mixed: late runs of 20 | its mean wait for readings; for groups' files | LoRa star of 24: late of 2,000, once settled | LoRa camp of 44: mean wait at its start |
+| --- | --- | --- | --- | --- |
+| 400, 2 to 5 | 9 | 12.5 s; 60 s | 1 | 44 s |
+| 20, 2 to 5 | 3 | 2.0 s; 21 s | 0 | 10 s |
+| 400, 400 | 20 | 36 s; 146 s | 4 | 54 s |
+| 20, 400 | 20 | 36 s; 148 s | **1,047** | 15 s |
+| 20, 400, and measured | 20 | 42 s; 165 s | 31 | 45 s |
+
+So too little is harmless except where hidden children take bookings, and the default is now 20 ms. For that one case a parent measures the jitter, from the
+first frames of its rounds. The last row is from before it ignored the samples that it takes amid other cells. Without that, a saturated channel passed
+for an erratic one, and three hubs carried 38% of the rate in place of over 40%.
+
+The step in which a frame tells its hold depended on the sender's own jitter, so nodes with different settings misread each other. It no longer does.
+
+Measuring downward from 400 ms was not built. Each start would be slow until it had enough samples, and a child tells its jitter only when it joins.
+
+## Two cells that stay apart
+
+Two posts have two sensors each, and one sensor of each comes into earshot of the other. Each post has a task for the other cell.
+
+| cause | the principle that it broke | runs | before | after | contention |
+| --- | --- | --- | --- | --- | --- |
+| On a channel that was a quarter busy, no sensor made a meeting that gave no shorter route. | What waits for calm must be able to do without it for ever. | 8 at 50 kbit/s | 5 late, by up to 806 s | none, 36 s at most | none |
+| A sensor with a route and no children never calls, and on LoRa it beacons every six minutes. | A frame shows a newcomer as well as a call does. | 12 on idle LoRa | 7 late, by up to 342 s | none, 36 s at most | 12 late |
+
+Letting any wanted meeting through on a busy channel also mended the first. It changed more meshes than it had to, so only a way to a post that is out of reach passes.
+
+## What failed
+
+- **Giving the objects the air that datagrams leave, and not what reservations leave.** Groups' files in *audit* took 93 s against 95 s, and those in *mixed* 22 s against 21 s.
