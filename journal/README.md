@@ -161,6 +161,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 
 ## Posts, gateways and planners
 
+- [Figures that a reader can run](figures-that-a-reader-can-run.md)
 - [The console acts only on what the operator can see](console-shows-what-it-knows.md)
 - [Dating an export by a clock that may be wrong](gateway-dates.md)
 - [The gateway is an application with a spool](gateway-design.md)
