@@ -313,3 +313,8 @@ These are of 0.7.0. `.ci/bare-metal test` prints the first two, for firmware tha
 
 The RAM is the most that was seen, and no bound. Allow 64 kB. No seed lost or repeated a message, or ran tasks out of order. In eight a relay kept a spare copy, and in two
 the air did not fall quiet. In one of those two, tasks waited for an operator. [Known issues](../docs/known-issues.md) has them all.
+
+### Orders
+
+On a busy server, a post accepted a task for 1,000 members in 0.15 s, and a file of 16 MiB in the same. A task for 10,000 took 1 s, or 3 s if it was their first since the
+post started. In five fleets of 961 sensors at 50 kbit/s, under contention, the last had a task of 120 bytes after 12 to 21 s, and the last receipt was back after 29 to 40 s.

@@ -132,3 +132,10 @@ Readings' mean time over the floor, on each scenario's own seed:
 | `ember-lean` | 1,112 s; 1.33 | 768 s | 3.2 |
 | `ember` | 670 s; 1.17 | 202 s | 4.7 |
 | `ember-wide` | 615 s; 1.15 | 123 s | 5.5 |
+
+## The plot
+
+![Mean wait over the floor against bytes on air, for each policy](policies.png)
+
+It is of release 0.2.0, on `scenarios/patrols.toml` with ideal radios. Epidemic routing is quickest, but sends 6 times as many bytes as `ember`, or 20 times
+without delivery notices. Under `ember`, readings wait about a third as long over the floor as under `spray-plus`, for 30% more bytes.
