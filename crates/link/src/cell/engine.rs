@@ -207,6 +207,7 @@ impl ModemEngine for Cell {
             rounds: Some(RoundsReport {
                 children: self.parent.crowd(),
                 parents: self.children.values().filter(|child| child.is_met()).count() as u32,
+                crowd: Some(self.crowd()).filter(|crowd| *crowd > FEW).unwrap_or(0),
                 turn_within: self.turn_within(now),
                 tries: self.station.tries,
                 failed_tries: self.station.failed_tries,

@@ -31,14 +31,25 @@ fn sensors_that_cannot_hear_each_other_and_speak_together_are_all_heard() {
     assert_eq!(speak_together(&mut bowl(modem(250_000, 500), 200)), 200);
 }
 
+/// A node's talk takes half of the air, divided among the crowd that its link reports, and a tenth at most.
 #[test]
 fn endless_talk_between_sensors_does_not_drown_their_post_and_never_stops() {
-    let mut mesh = bowl(SUB_GHZ, 60);
-    (1..60).step_by(2).for_each(|sensor| mesh.flood(sensor, sensor + 1, Lane::Urgent));
-    mesh.run_until(mesh.seconds() + 300.0);
-    assert_eq!(speak_together(&mut mesh), 60);
-    let span = mesh.seconds()..mesh.seconds() + 300.0;
-    mesh.run_until(span.end);
+    let (mut mesh, mut paid_at) = (bowl(SUB_GHZ, 60), [0.0; 60]);
+    let began = mesh.seconds();
+    for step in 0..6300 {
+        for sensor in (1..60).step_by(2) {
+            if paid_at[sensor] <= mesh.seconds() {
+                let crowd = mesh.nodes[sensor].link.radio_reports(mesh.now).next().unwrap().rounds.unwrap().crowd;
+                let pause = frames(SUB_GHZ, 1.5) / (0.5 / f64::from(crowd + 1)).min(0.1);
+                paid_at[sensor] = mesh.seconds() + pause * if step == 0 { sensor as f64 / 60.0 } else { 1.0 };
+                mesh.send(sensor, sensor + 1, Lane::Urgent, 315, 1);
+            }
+        }
+        (step == 3000).then(|| (1..=60).for_each(|sensor| mesh.send(sensor, 0, Lane::Normal, 55, 1)));
+        mesh.run_until(mesh.seconds() + 0.1);
+        assert!(step != 3299 || mesh.nodes[0].received.len() == 60, "{} came", mesh.nodes[0].received.len());
+    }
+    let span = began + 330.0..began + 630.0;
     assert!((1..60).step_by(2).all(|sensor| mesh.nodes[sensor + 1].bytes_from(sensor, span.clone()) > 0));
 }
 
