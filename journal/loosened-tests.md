@@ -998,7 +998,7 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | --- | --- | --- |
 | `a_record_of_two_frames…`, `a_relay_passes_a_record_on…` | The two haste rules are gone: a second frame waits for a turn, and a relay replies first. The limits were 0.10 s and 0.040 s a hop, and are 0.14 and 0.055. | **No.** Rounds are slower here: 0.129 s against 0.084, and 0.050 against 0.034. |
 | `a_record_and_its_answer…` | The datagrams have 65 and 76 bytes, where they had 63 each. | Yes. It is exact. |
-| `an_only_copy…` in `budget.rs` | It no longer demands that another sensor's records wait for the budget. | Yes, for the only copy. |
+| `an_only_copy…` in `bowls.rs` | It no longer demands that another sensor's records wait for the budget. | Yes, for the only copy. |
 | `endless_talk…` | The link has no budget now, so its sensors talk as fast as the node's budget lets them, by the crowd that the link reports. | **No.** Sensors that flood the urgent lane with no limit drown their post: 0 readings of 60 come. With the link's former report 39 come, and now all. |
 | `a_posts_own_sensors…` | Sensors now join any carrier. It demands that, and that their readings still go at once. | It tests the opposite rule. |
 | `a_carrier_meets_a_score…` | The sensors have a route, since those with none all join by design. | Yes, with the same limits. |

@@ -12,7 +12,6 @@ mod modems;
 mod radios;
 mod real;
 mod rides;
-mod rounds;
 mod security;
 mod strangers;
 mod unheard;

@@ -1,7 +1,5 @@
 //! Backlogs go several frames to each reply.
 
-use embermesh_link::Lane;
-
 use super::*;
 
 /// The share of the radio's rate at which the first node got the records of `senders`, in the next 200 s.

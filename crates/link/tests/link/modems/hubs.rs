@@ -1,7 +1,5 @@
 //! Several hubs hear the same sensors. Neither the hubs nor the sensors hear one another.
 
-use embermesh_link::Lane;
-
 use super::*;
 
 const SENSORS: usize = 10;

@@ -1,6 +1,5 @@
 //! Many senders that cannot hear one another, and more to send than the channel carries.
 
-use embermesh_link::Lane;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

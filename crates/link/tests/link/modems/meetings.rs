@@ -150,15 +150,6 @@ fn two_trucks_meet_on_their_ip_radios_when_they_can_and_else_on_their_modems() {
     assert!(mesh.nodes.iter().all(|node| node.ups.len() == 3 && node.received.last().unwrap().at > 85.0));
 }
 
-#[test]
-fn a_meeting_that_is_closed_ends_at_both_ends() {
-    let mut mesh = met_pair(SUB_GHZ, 0.0);
-    mesh.nodes[0].link.close(id(1));
-    mesh.serve(0);
-    mesh.run_until(60.2);
-    assert!(mesh.nodes.iter().all(|node| node.downs.len() == 1));
-}
-
 /// A duty cycle or a long delay can keep two ends in step, so that each of their words crosses the other's.
 #[test]
 fn of_two_offers_that_cross_one_stands() {

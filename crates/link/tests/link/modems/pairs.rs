@@ -2,9 +2,7 @@
 
 use super::*;
 
-const MODEMS: [Profile; 4] = [modem(3000, 40_000), LORA, SUB_GHZ, modem(250_000, 500)];
-
-fn met_pair(profile: Profile, loss: f64) -> Mesh {
+fn settled_pair(profile: Profile, loss: f64) -> Mesh {
     let mut mesh = star(profile, 1.0, 1, loss);
     run_until_met(&mut mesh);
     mesh.run_until(mesh.seconds() + 60.0);
@@ -13,7 +11,7 @@ fn met_pair(profile: Profile, loss: f64) -> Mesh {
 
 #[test]
 fn a_reading_takes_one_frame_and_one_call_at_once() {
-    let mut mesh = met_pair(with_jitter(LORA, 5), 0.0);
+    let mut mesh = settled_pair(with_jitter(LORA, 5), 0.0);
     mesh.tape = Some(Vec::new());
     mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
     mesh.run_until(mesh.seconds() + 1.0);
@@ -25,7 +23,7 @@ fn a_reading_takes_one_frame_and_one_call_at_once() {
 #[test]
 fn both_lanes_cross_both_ways_under_loss_and_any_jitter() {
     for (profile, jitter_ms) in MODEMS.into_iter().flat_map(|profile| [0, 20, 400].map(|ms| (profile, ms))) {
-        let mut mesh = met_pair(with_jitter(profile, jitter_ms), 0.3);
+        let mut mesh = settled_pair(with_jitter(profile, jitter_ms), 0.3);
         for (from, lane) in [0, 1].into_iter().flat_map(|from| Lane::ALL.map(|lane| (from, lane))) {
             [(13, 20), (500, 4), (5000, 1)]
                 .into_iter()
@@ -38,7 +36,7 @@ fn both_lanes_cross_both_ways_under_loss_and_any_jitter() {
 
 #[test]
 fn what_follows_a_call_and_a_frame_that_have_crossed_is_sent_again_if_it_is_lost() {
-    let mut mesh = met_pair(SUB_GHZ, 0.1);
+    let mut mesh = settled_pair(SUB_GHZ, 0.1);
     for step in 0..300 {
         for (from, bytes, ms) in [(1, 20, 10 + step % 20), (0, 80, 30 + step % 47), (0, 24, 20_000)] {
             mesh.send(from, 1 - from, Lane::Normal, bytes, 1);
@@ -51,7 +49,7 @@ fn what_follows_a_call_and_a_frame_that_have_crossed_is_sent_again_if_it_is_lost
 #[test]
 fn a_backlog_takes_much_of_the_channel_and_under_nine_tenths() {
     for (profile, from, least) in [(LORA, 1, 0.55), (SUB_GHZ, 1, 0.48), (LORA, 0, 0.47), (SUB_GHZ, 0, 0.42)] {
-        let mut mesh = met_pair(with_jitter(profile, 5), 0.0);
+        let mut mesh = settled_pair(with_jitter(profile, 5), 0.0);
         let began = mesh.seconds();
         mesh.flood(from, 1 - from, Lane::Normal);
         mesh.run_until(began + 200.0);
@@ -64,7 +62,7 @@ fn a_backlog_takes_much_of_the_channel_and_under_nine_tenths() {
 #[test]
 fn either_end_notices_that_the_other_is_dead_and_meets_it_again() {
     for (dead, alive) in [(0, 1), (1, 0)] {
-        let mut mesh = met_pair(with_jitter(LORA, 5), 0.05);
+        let mut mesh = settled_pair(with_jitter(LORA, 5), 0.05);
         let began = mesh.seconds();
         mesh.pause(dead);
         mesh.send(alive, dead, Lane::Normal, READING_BYTES, 1);
@@ -79,17 +77,17 @@ fn either_end_notices_that_the_other_is_dead_and_meets_it_again() {
 #[test]
 fn an_end_that_closes_tells_the_other() {
     for closer in [0, 1] {
-        let mut mesh = met_pair(SUB_GHZ, 0.0);
+        let mut mesh = settled_pair(SUB_GHZ, 0.0);
         mesh.nodes[closer].link.close(id(1 - closer));
         mesh.serve(closer);
-        mesh.run_until(mesh.seconds() + 1.0);
-        assert!(mesh.nodes.iter().all(|node| node.met.is_empty()));
+        mesh.run_until(mesh.seconds() + 0.2);
+        assert!(mesh.nodes.iter().all(|node| node.met.is_empty() && node.downs.len() == 1));
     }
 }
 
 #[test]
 fn a_child_that_its_parent_has_dropped_finds_out_and_joins_again() {
-    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    let mut mesh = settled_pair(SUB_GHZ, 0.0);
     mesh.nodes[0].link.abandon(id(1));
     mesh.serve(0);
     mesh.send(1, 0, Lane::Normal, READING_BYTES, 1);
@@ -99,7 +97,7 @@ fn a_child_that_its_parent_has_dropped_finds_out_and_joins_again() {
 
 #[test]
 fn so_does_one_that_has_nothing_to_say_and_goes_on_hearing_its_parent() {
-    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    let mut mesh = settled_pair(SUB_GHZ, 0.0);
     mesh.nodes[0].link.abandon(id(1));
     mesh.serve(0);
     mesh.run_until(mesh.seconds() + 900.0);
@@ -108,7 +106,7 @@ fn so_does_one_that_has_nothing_to_say_and_goes_on_hearing_its_parent() {
 
 #[test]
 fn modems_with_a_long_delay_carry_a_backlog_and_then_fall_quiet() {
-    let mut mesh = met_pair(Profile { delay: Duration::from_millis(150), ..modem(250_000, 500) }, 0.05);
+    let mut mesh = settled_pair(Profile { delay: Duration::from_millis(150), ..modem(250_000, 500) }, 0.05);
     [0, 1].into_iter().for_each(|from| mesh.send(from, 1 - from, Lane::Normal, 500, 20));
     mesh.run_until(mesh.seconds() + 120.0);
     assert_eq!(crate::security::events(&mesh), [[1, 0, 20]; 2]);
@@ -157,7 +155,7 @@ fn two_that_want_each_other_at_once_hold_one_meeting() {
 
 #[test]
 fn answers_that_come_in_time_leave_repeats_prompt() {
-    let mut mesh = met_pair(SUB_GHZ, 0.1);
+    let mut mesh = settled_pair(SUB_GHZ, 0.1);
     for _ in 0..200 {
         mesh.send(0, 1, Lane::Urgent, 170, 1);
         mesh.run_until(mesh.seconds() + 5.0);
@@ -177,7 +175,7 @@ fn an_only_copy_finds_a_neighbour_that_passes_between_two_beacons() {
 
 #[test]
 fn a_report_counts_children_parents_and_failed_tries() {
-    let mut mesh = met_pair(SUB_GHZ, 0.0);
+    let mut mesh = settled_pair(SUB_GHZ, 0.0);
     let report =
         |mesh: &Mesh, node: usize| mesh.nodes[node].link.radio_reports(mesh.now).next().unwrap().rounds.unwrap();
     let [post, before] = [0, 1].map(|node| report(&mesh, node));

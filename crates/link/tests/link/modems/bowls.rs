@@ -1,7 +1,5 @@
 //! A crowd leaves its hub the quiet to hear it in.
 
-use embermesh_link::Lane;
-
 use super::*;
 
 /// Sensors that have met a post on a hill. Each hears one other sensor.
