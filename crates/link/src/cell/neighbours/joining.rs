@@ -60,7 +60,7 @@ impl Cell {
             && !self.neighbours.are_dense()
             && self.neighbours.all.values().any(|it| it.role.is_carrier());
         let shortcuts_from = self.shortcuts_from(has_dear_uplink);
-        let is_timely = |it: &Neighbour| match depth.saturating_sub(it.depth_offered()) {
+        let is_timely = |it: &Neighbour| match depth.saturating_sub(it.likely_depth()) {
             _ if it.role != Role::Sensor => true,
             _ if may_bridge && !is_dear(it) => true,
             0 if is_untimely && !is_stranded(it) && !is_a_bridge(it) || is_needless(it) => false,
@@ -68,8 +68,7 @@ impl Cell {
             _ if depth == CUT_OFF => true,
             1 if is_dear(it) => false,
             _ if now < shortcuts_from => false,
-            // The neighbour that saves a hop is the likeliest to be at the end of a faint link.
-            hops => has_dear_uplink || hops >= depth / SAVED_PART && (hops > 2 || it.reception.is_clear()),
+            hops => has_dear_uplink || hops >= depth / SAVED_PART,
         };
         let rests_until = |it: &Neighbour| it.shunned_until.max(self.neighbours.choice.avoided_until(it.party.node));
         let ready_at = |it: &Neighbour| rests_until(it).max(if is_timely(it) { now } else { now + REVIEW });
@@ -77,7 +76,7 @@ impl Cell {
         let sign = if self.spec.duty_cycle < 1.0 { 1 } else { -1 };
         let rank = |it: &Neighbour| {
             (
-                it.depth_offered(),
+                it.likely_depth(),
                 it.role == Role::Sensor,
                 it.setbacks,
                 it.reception.doubt(),
@@ -94,7 +93,7 @@ impl Cell {
         let (best, attempt) = match (best, attempt) {
             // It may be gone before the other join is over.
             (Some(best), Some(_)) if best.role.is_carrier() => (Some(best), None),
-            (Some(best), Some((present, false))) if best.depth_offered() < present.depth_offered() => {
+            (Some(best), Some((present, false))) if best.likely_depth() < present.likely_depth() => {
                 (Some(best), Some(present))
             }
             (_, Some((present, false))) if !self.has_use_for(present, depth) && self.standby_at().is_none() => {
@@ -153,7 +152,7 @@ impl Cell {
     fn has_use_for(&self, neighbour: &Neighbour, depth: Depth) -> bool {
         let node = neighbour.party.node;
         let is_of_use = neighbour.is_wanted
-            || neighbour.depth_offered() < depth
+            || neighbour.likely_depth() < depth
             || self.joins_unasked(neighbour, depth)
             || self.neighbours.choice.is_met(node);
         is_of_use

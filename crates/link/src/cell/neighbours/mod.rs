@@ -88,6 +88,11 @@ impl Neighbour {
         self.depth.saturating_add(self.hops())
     }
 
+    /// The same for choosing whom to meet. The neighbour that seems nearest to a post is often at the end of a faint link.
+    pub fn likely_depth(&self) -> Depth {
+        self.depth.saturating_add(self.reception.likely_hops() + u8::from(self.terms.is_overworked))
+    }
+
     /// How many clear hops the link to it is worth.
     pub fn hops(&self) -> u8 {
         self.reception.hops() + u8::from(self.terms.is_overworked)
@@ -189,7 +194,7 @@ impl Neighbours {
         let now = station.now;
         let Some(neighbour) = self.all.get_mut(&call.from.node) else { return false };
         neighbour.handle.get_or_insert_with(|| station.handle_of(call.from.node));
-        let offered = neighbour.depth_offered();
+        let offered = (neighbour.depth_offered(), neighbour.likely_depth());
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
@@ -201,7 +206,7 @@ impl Neighbours {
         let depth = if now < self.lost.1 && call.depth > self.lost.0 { CUT_OFF } else { call.depth };
         (neighbour.counter, neighbour.depth, neighbour.terms) =
             (Some((call.counter, now)), depth, call.terms.after(neighbour.terms));
-        self.has_changed |= neighbour.depth_offered() != offered;
+        self.has_changed |= (neighbour.depth_offered(), neighbour.likely_depth()) != offered;
         if let Some(beacon) = call.beacon.as_ref().filter(|beacon| beacon.banner.len() <= MAX_BANNER_BYTES) {
             self.has_news |= neighbour.beaconed_at.replace(now).is_none() || neighbour.banner != beacon.banner;
             neighbour.interval = Duration::from_millis(100) * beacon.interval.get();

@@ -2,6 +2,8 @@
 //!
 //! A faint link loses long datagrams and passes short ones, and a collision takes either. So each datagram is weighed as evidence
 //! between a clear, a faint and a poor link, by its length and by how busy the channel is. That is a sequential test of likelihoods.
+//!
+//! A price that rises wrongly sends a whole branch looking for other parents, so the test has a long memory of a clear link.
 
 use embermesh_hop::meeting::Trial;
 use embermesh_hop::timing::Timing;
@@ -14,17 +16,24 @@ const MEMORY: f32 = 48.0;
 const BENEFIT_OF_DOUBT: f32 = 6.0;
 const FULL_BYTES: f32 = 256.0;
 /// For each grade, the share of full frames that a link loses, and how many clear hops that is worth with its repeats.
-const LOSSES: [f32; 3] = [0.08, 0.5, 0.85];
+const LOSSES: [f32; 3] = [0.15, 0.5, 0.85];
 const HOPS: [u8; 3] = [1, 3, 6];
 /// About how many others a datagram meets on an idle channel, and what a full one adds to that. Most are hidden from this node.
-const LEAST_COLLIDING: f32 = 0.03;
-const COLLIDING_IN_TURN: f32 = 0.6;
-const CALLS_COLLIDING: f32 = 0.9;
+const LEAST_COLLIDING: f32 = 0.07;
+const COLLIDING_IN_TURN: f32 = 0.3;
+const CALLS_COLLIDING: f32 = 0.35;
 const COLLIDING_UNASKED: f32 = 1.8;
+/// Calls and unasked frames are lost in runs, so each counts for this much of a frame in a turn.
+const IN_OPEN_TIME: f32 = 0.5;
+/// The calls that are missed are about so many times as long as those that are heard.
+const MISSED_LENGTH: f32 = 1.3;
+/// A frame with no more lane bytes than this says nothing, since as many of those go unanswered on a clear link.
+const SHORT_TRIAL: usize = 60;
 /// These are logarithms of odds. The bounds keep a long past from hiding a change.
 const DEARER_FROM: f32 = 2.5;
 const CHEAPER_BELOW: f32 = -1.0;
-const LEAST_ODDS: f32 = -3.0;
+const CLEAR_BELOW: f32 = -3.0;
+const LEAST_ODDS: f32 = -9.0;
 const MOST_ODDS: f32 = 6.0;
 
 /// How well datagrams cross to and from a neighbour. Its calls are numbered, so those that are missed can be counted.
@@ -51,30 +60,32 @@ impl Reception {
         self.bytes = self.bytes * kept + bytes;
         // Calls are mostly short, and would clear a link as soon as the frames that failed on it had gone another way.
         if !self.is_tried || self.grade == 0 {
-            (0..missed).for_each(|_| self.weigh(self.bytes / self.heard, false, CALLS_COLLIDING * share(load)));
-            self.weigh(bytes, true, 0.0);
+            let (usual, colliding) = (MISSED_LENGTH * self.bytes / self.heard, CALLS_COLLIDING * share(load));
+            (0..missed).for_each(|_| self.weigh(usual, false, colliding, IN_OPEN_TIME));
+            self.weigh(bytes, true, colliding, IN_OPEN_TIME);
         }
     }
 
     /// A frame of this node's has been answered or given up. Either it or its answer may have been lost.
     pub fn count_trial(&mut self, trial: Trial, was_in_turn: bool, load: u32) {
+        if trial.bytes <= SHORT_TRIAL {
+            return;
+        }
         self.is_tried = true;
         let bytes = trial.bytes + FRAME_OVERHEAD + PLAIN_CALL_BYTES + 2 * Channel::FRAMING_BYTES as usize;
-        self.weigh(
-            bytes as f32,
-            trial.has_arrived,
-            share(load) * if was_in_turn { COLLIDING_IN_TURN } else { COLLIDING_UNASKED },
-        );
+        let (colliding, weight) =
+            if was_in_turn { (COLLIDING_IN_TURN, 1.0) } else { (COLLIDING_UNASKED, IN_OPEN_TIME) };
+        self.weigh(bytes as f32, trial.has_arrived, colliding * share(load), weight);
     }
 
-    fn weigh(&mut self, bytes: f32, has_arrived: bool, colliding: f32) {
+    fn weigh(&mut self, bytes: f32, has_arrived: bool, colliding: f32, weight: f32) {
         let spared = (-LEAST_COLLIDING - colliding).exp();
         let likelihoods = LOSSES.map(|loss| {
             let arriving = spared * (1.0 - loss).powf(bytes / FULL_BYTES);
             if has_arrived { arriving } else { 1.0 - arriving }
         });
         for (odds, pair) in self.odds.iter_mut().zip(likelihoods.windows(2)) {
-            *odds = (*odds + (pair[1] / pair[0]).ln()).clamp(LEAST_ODDS, MOST_ODDS);
+            *odds = (*odds + weight * (pair[1] / pair[0]).ln()).clamp(LEAST_ODDS, MOST_ODDS);
         }
         let passed = |limit: f32| self.odds.iter().take_while(|odds| **odds > limit).count();
         self.grade = self.grade.clamp(passed(DEARER_FROM), passed(CHEAPER_BELOW));
@@ -91,13 +102,16 @@ impl Reception {
         HOPS[self.grade]
     }
 
-    /// From 0 for a link that has proved clear, it grows with the evidence that it is faint.
-    pub fn doubt(&self) -> u8 {
-        (self.odds[0] - LEAST_ODDS) as u8
+    /// The same on average, for all that is known of it. One of which nothing is known counts as three.
+    pub fn likely_hops(&self) -> u8 {
+        let odds = [1.0, self.odds[0].exp(), (self.odds[0] + self.odds[1]).exp()];
+        let hops: f32 = odds.iter().zip(HOPS).map(|(odds, hops)| odds * f32::from(hops)).sum();
+        self.hops().max((hops / odds.iter().sum::<f32>()).round() as u8)
     }
 
-    pub fn is_clear(&self) -> bool {
-        self.odds[0] < CHEAPER_BELOW
+    /// From 0 for a link that has proved clear, it grows with the evidence that it is faint.
+    pub fn doubt(&self) -> u8 {
+        (self.odds[0] - CLEAR_BELOW) as u8
     }
 
     pub fn is_poor(&self) -> bool {
@@ -130,13 +144,29 @@ mod tests {
     #[test]
     fn the_same_losses_raise_the_price_only_where_collisions_do_not_explain_them() {
         assert_eq!([1, 5, 9].map(|lost| hops(200, lost, 50)), [1, 3, 6]);
-        assert_eq!([50, 600].map(|load| hops(40, 3, load)), [3, 1]);
+        assert_eq!([50, 900].map(|load| hops(80, 4, load)), [3, 1]);
     }
 
     #[test]
     fn frames_that_had_no_turn_may_collide_more_often() {
         let mut reception = Reception::default();
-        (0..100).for_each(|n| reception.count_trial(Trial { bytes: 40, has_arrived: n % 2 == 0 }, false, 400));
-        assert_eq!([reception.hops(), hops(40, 5, 400)], [1, 3]);
+        (0..100).for_each(|n| reception.count_trial(Trial { bytes: 80, has_arrived: n % 2 == 0 }, false, 400));
+        assert_eq!([reception.hops(), hops(80, 5, 400)], [1, 3]);
+    }
+
+    #[test]
+    fn a_run_of_losses_does_not_raise_the_price_of_a_link_that_has_proved_clear() {
+        let mut reception = Reception::default();
+        (0..56).for_each(|n| reception.count_trial(Trial { bytes: 200, has_arrived: n < 50 }, true, 100));
+        (0..20).for_each(|_| reception.count_trial(Trial { bytes: 20, has_arrived: false }, true, 100));
+        assert_eq!(reception.hops(), 1);
+    }
+
+    #[test]
+    fn a_link_is_likely_to_be_faint_until_it_has_shown_otherwise() {
+        let mut reception = Reception::default();
+        assert_eq!((reception.hops(), reception.likely_hops()), (1, 3));
+        (0..20).for_each(|_| reception.count(0, 120, 100));
+        assert_eq!(reception.likely_hops(), 1);
     }
 }
