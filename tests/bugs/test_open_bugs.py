@@ -84,12 +84,6 @@ def test_a_seed_passes_under_rounds(seed):
     replay(seed, allowed("rounds.txt")[seed])
 
 
-def test_a_sensor_whose_post_has_gone_finds_a_second_disk_at_any_timing(tmp_path):
-    case = ROOT / "tests/bugs/cases/open-under-rounds/a-sensor-knocks-at-a-post-that-has-gone.jsonl"
-    for varied in at_timings(case, range(TIMINGS), tmp_path):
-        replay(varied, {"lost", "owed by no synced disk", "radio saturated"})
-
-
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)
 def test_a_kept_case_passes_at_every_timing(case, tmp_path):
     for varied in at_timings(case, range(TIMINGS), tmp_path):

@@ -137,7 +137,7 @@ impl Duty {
 
     /// When it will have saved enough for a meeting and what follows, if it has a limit.
     pub fn plentiful_at(&self) -> Option<Instant> {
-        Some(self.allowed(Duration::from_secs_f64(self.hourly? * PLENTY))[Lane::Urgent as usize])
+        Some(self.allowed(Duration::from_secs_f64((self.hourly? * PLENTY).min(LEAST_SAVED_S)))[Lane::Urgent as usize])
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Duration) {

@@ -57,6 +57,10 @@ impl Cell {
         }
         let Some(arrival) = is_for_me.then(|| self.parent.handle_frame(head, frame, &mut self.station)).flatten()
         else {
+            if is_for_me && self.parent.has_child(head.from) {
+                // It is late or repeated. Its hold is over, and it is no sign of another cell.
+                return self.hear_sign_of_life(head.from);
+            }
             let is_known = self.children.values().any(|child| child.parents_handle() == head.to)
                 || self.neighbours.all.values().any(|it| it.handle == Some(head.from));
             if !self.neighbours.frames.believes([head.from, head.to], frame[0], is_known) {

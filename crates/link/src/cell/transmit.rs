@@ -137,7 +137,9 @@ impl Cell {
 
     /// A neighbour may pass between two beacons, so a node that is alone with an only copy sends more, out of its savings.
     fn seeks_second_disk_at(&self, duty: &Duty, source: &mut dyn Outbound) -> Instant {
-        let is_alone = self.children.is_empty() && self.parent.crowd() == 0 && !self.neighbours.choice.has_met_any();
+        let is_alone = self.hopeful_parents().next().is_none()
+            && self.parent.crowd() == 0
+            && !self.neighbours.choice.has_met_any();
         if is_alone && self.crowd() <= FEW && source.lacks_second_disk() {
             self.beacons.seeking_at.max(duty.plentiful_at().unwrap_or_default())
         } else {
@@ -148,7 +150,7 @@ impl Cell {
     /// Whether it has no route, and is about to have one.
     pub(super) fn is_joining(&self) -> bool {
         let has_route = |node| self.neighbours.all.get(node).is_some_and(|neighbour| neighbour.depth != CUT_OFF);
-        self.depth == CUT_OFF && self.children.keys().any(has_route)
+        self.depth == CUT_OFF && self.hopeful_parents().any(has_route)
     }
 
     /// How long the normal lane to a peer waits for a ride. While the way to a post has a queue, what goes sideways or

@@ -74,8 +74,8 @@ pub struct Exposures {
     flows: BTreeMap<FlowId, Exposure>,
     /// When [`FITTING_PART`] of a duty cycle will have earned the airtime for all the readings so far.
     earned_at: Instant,
-    /// When a flow last had nobody to go to.
-    alone_at: Instant,
+    /// Since when readings have waited. A pause in which no neighbour was heard does not begin that anew.
+    waiting_since: Instant,
 }
 
 /// One flow's readings that were accepted beside a neighbour, and are still on one disk.
@@ -126,17 +126,15 @@ impl Exposures {
             return;
         }
         let now = io.now();
-        let oldest = io.flows.get(&id).and_then(|flow| flow.among(&self.flows[&id].waiting).next());
-        let is_late = oldest.is_some_and(|held| io.clock.least_age(held.stamp) >= MIRROR_AFTER);
         // Rounds take a minute or more to give up a neighbour that has gone.
         let has_gone = |one: &Neighbour| {
-            let is_silent = now > one.call_due_by.unwrap_or_default().max(one.heard_at + MIRROR_AFTER);
+            let silent_since = one.heard_at.max(self.waiting_since);
+            let is_silent = now > one.call_due_by.unwrap_or_default().max(silent_since + MIRROR_AFTER);
             // One that lacks the airtime to speak gets no answers either.
             let has_tried = one.ration.is_none_or(|ration| ration.has_plenty);
-            one.is_in_rounds && has_tried && is_silent && (is_late || one.heard_at < self.alone_at)
+            one.is_in_rounds && has_tried && is_silent
         };
         let is_alone = takers(id, io).all(has_gone);
-        self.alone_at = if is_alone { now } else { self.alone_at };
         // What has gone in turns takes no more air, though a frugal parent may be long in signalling custody.
         let handed_until = takers(id, io).filter_map(|one| one.handed_until).max().filter(|at| *at > Instant::ZERO);
         let on_one_disk = io.flows.get(&id).map(|flow| {
@@ -289,6 +287,10 @@ impl Exposures {
 
     /// Returns what the pieces take on air, if they are of a reading that now waits for a second disk.
     pub(super) fn note_exposed(&mut self, id: FlowId, pieces: Range<Seq>, io: &Io) -> Option<u64> {
+        let is_first = self.flows.values().all(|exposure| exposure.waiting.is_empty());
+        if is_first && id.class == Class::Reading && takers(id, io).any(|one| one.heard_at >= self.waiting_since) {
+            self.waiting_since = io.now();
+        }
         let cost = takers(id, io).map(|one| one.cost).min();
         let (cost, exposure) = cost.zip(self.of_new_readings(id, io))?;
         if let Some(flow) = io.flows.get(&id).filter(|_| exposure.waiting.is_empty()) {

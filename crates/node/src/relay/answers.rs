@@ -31,7 +31,9 @@ impl Holder<'_> {
         let stale_below = answer.stale_below;
         let exchange = flow.relay.exchanges.iter_mut().find(|exchange| exchange.peer == from);
         let is_in_a_crowd = neighbour.contenders > 0 && self.common.talk.is_on_a_fast_radio(from);
-        let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, is_in_a_crowd, now));
+        let frame = self.common.talk.air_to(from).filter(|air| air.is_modem).map(|air| air.frame).unwrap_or_default();
+        let answered =
+            exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, is_in_a_crowd, frame, now));
         let Some(Answered { taken, refused }) = answered else { return };
         self.common.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {

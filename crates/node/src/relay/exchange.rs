@@ -1,5 +1,7 @@
 //! Where one flow stands with one neighbour.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Class, Instant, NodeId, Ranges, Seq};
 use embermesh_wire::{Answer, Purpose, Reason, Terms};
 use smallvec::SmallVec;
@@ -115,6 +117,7 @@ impl Exchange {
         answer: Answer,
         holdings: &Holdings,
         is_in_a_crowd: bool,
+        frame: Duration,
         now: Instant,
     ) -> Option<Answered> {
         let Terms { flow: id, purpose, round } = answer.terms;
@@ -152,7 +155,7 @@ impl Exchange {
             if is_in_a_crowd && is_last_hop && (id.class, *reason) == (Class::Reading, Reason::Needless) {
                 self.refusals.put_off(pieces, now);
             } else {
-                self.refusals.back_off(purpose, *reason, is_blocked, now);
+                self.refusals.back_off(purpose, *reason, is_blocked, frame, now);
             }
         }
         if !taken.is_empty() {

@@ -125,23 +125,26 @@ impl Holder<'_> {
         Some((self.common.vault.store().capacity_bytes() / 100 * share).saturating_sub(kept_bytes))
     }
 
-    pub fn adopt_orphans(&mut self) {
-        let orphans_in = |flow: &Flow| -> Ranges {
-            let alone = flow.custody().without(flow.kept()).without(&flow.counted_on());
-            let is_orphan = |held: &&Held| held.mirrors > 0 && self.common.clock.least_age(held.stamp) >= ADOPTED_AFTER;
-            flow.among(&alone).filter(is_orphan).map(|held| held.seq).collect()
-        };
-        let is_stuck = |id: &FlowId, flow: &Flow| {
-            let refuses = |peer| flow.exchange(peer).is_some_and(|exchange| exchange.refusals.any());
-            !self.common.keyring.is_for_me(*id) && self.common.router.route_of(*id).is_none_or(|hop| refuses(hop.via))
-        };
-        let stuck = self.common.flows.iter().filter(|(id, flow)| is_stuck(id, flow));
-        let all = stuck.map(|(&id, flow)| (id, orphans_in(flow)));
-        for (id, orphans) in all.filter(|(_, orphans)| !orphans.is_empty()).collect::<Vec<_>>() {
-            if self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
-                self.common.dirty.insert(id);
-            }
+    pub(super) fn adopt_orphans_of(&mut self, id: FlowId) {
+        let orphans = self.common.flows.get(&id).map(|flow| self.orphans_in(id, flow)).unwrap_or_default();
+        if !orphans.is_empty() && self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
+            self.common.dirty.insert(id);
         }
+    }
+
+    fn orphans_in(&self, id: FlowId, flow: &Flow) -> Ranges {
+        let refuses = |peer| flow.exchange(peer).is_some_and(|exchange| exchange.refusals.any());
+        if self.common.keyring.is_for_me(id) || self.common.router.route_of(id).is_some_and(|hop| !refuses(hop.via)) {
+            return Ranges::default();
+        }
+        let alone = flow.custody().without(flow.kept()).without(&flow.counted_on());
+        let is_orphan = |held: &&Held| held.mirrors > 0 && self.common.clock.least_age(held.stamp) >= ADOPTED_AFTER;
+        flow.among(&alone).filter(is_orphan).map(|held| held.seq).collect()
+    }
+
+    pub fn adopt_orphans(&mut self) {
+        let bereft = self.common.flows.iter().filter(|(id, flow)| !self.orphans_in(**id, flow).is_empty());
+        Vec::from_iter(bereft.map(|(id, _)| *id)).into_iter().for_each(|id| self.adopt_orphans_of(id));
         for address in self.common.flows.own_addresses() {
             for (&id, flow) in self.common.flows.range_mut(flows_to(address)) {
                 flow.review_alone(id, &self.common.clock);

@@ -13,6 +13,8 @@ use crate::expiring::DatedRanges;
 const COUNT_OUTLASTS: Duration = Duration::from_secs(10);
 /// Longer than the pause before refused pieces are offered or asked about again, so each answer renews it.
 const BLOCKED_FOR: Duration = Duration::from_secs(90);
+/// In frames. On a slow modem, vain offers would otherwise take the air from second copies.
+const OFFERS_APART: u32 = 40;
 /// How long pieces that were asked of one neighbour are left to it, where it may wait long for its turn on the channel.
 pub(super) const EXPECTED_IN_A_CROWD_FOR: Duration = Duration::from_secs(15);
 
@@ -57,8 +59,15 @@ impl Refusals {
         self.count = 0;
     }
 
-    /// `is_blocked` if it refused only pieces that others may overtake.
-    pub(super) fn back_off(&mut self, purpose: Purpose, reason: Reason, is_blocked: bool, now: Instant) {
+    /// `is_blocked` if it refused only pieces that others may overtake. A `frame` to it takes so long.
+    pub(super) fn back_off(
+        &mut self,
+        purpose: Purpose,
+        reason: Reason,
+        is_blocked: bool,
+        frame: Duration,
+        now: Instant,
+    ) {
         let mut retry_at = &mut self.retry_at[purpose as usize];
         if is_blocked {
             *retry_at = now.max(*retry_at);
@@ -70,7 +79,9 @@ impl Refusals {
         // A live route is retried within seconds, since a relay that is full is also draining.
         let backoff = match (purpose, reason) {
             (_, Reason::Invalid) => Backoff::from_millis(5000, 60_000),
-            (Purpose::Forward, _) => Backoff::from_millis(100, 4000),
+            (Purpose::Forward, _) => {
+                Backoff::from_millis(100, ((frame * OFFERS_APART).as_millis() as u64).clamp(4000, 15_000))
+            }
             (_, Reason::Needless) => Backoff::from_millis(1000, 8000),
             (Purpose::Mirror, _) => Backoff::from_millis(5000, 15_000),
             _ => Backoff::from_millis(15_000, 120_000),

@@ -178,6 +178,40 @@ fn an_idle_source_on_lora_replaces_a_burnt_next_hop_in_about_two_minutes() {
     assert!(survives_two_fires(HOP, SOURCE, 150.0), "the reading is lost");
 }
 
+/// The same with a source that reads every ten minutes, and so trusts its next hop for as long. The hop is cut off from the post
+/// as it takes the last reading. After a wait, the nodes of `fires` burn 150 s apart.
+fn slow_flow_outlives(fires: &[u32], wait_s: f64) -> bool {
+    let mut mesh = on_lora(&[(POST, HOP), (HOP, SOURCE), (SOURCE, BYSTANDER)], HOP);
+    for _ in 0..12 {
+        patient_reading(&mut mesh, 30.0 * DAY_S);
+        mesh.run_for(600.0);
+    }
+    mesh.cut(POST, HOP);
+    let id = patient_reading(&mut mesh, 30.0 * DAY_S);
+    assert!(mesh.run_until(30.0, |mesh| owes(mesh, HOP, id)));
+    mesh.run_for(wait_s);
+    for &node in fires {
+        mesh.act(node, [Kill]);
+        mesh.run_for(150.0);
+    }
+    [HOP, SOURCE, BYSTANDER].into_iter().for_each(|node| mesh.connect(node, POST));
+    mesh.run_until(HOUR_S, |mesh| mesh.delivered(POST).contains(&id))
+}
+
+#[test]
+fn a_slow_flows_reading_outlives_one_fire_while_its_next_hop_stands_for_a_mirror() {
+    for wait_s in [0.0, 2.0, 30.0, 120.0, 600.0] {
+        assert!(slow_flow_outlives(&[SOURCE], wait_s) && slow_flow_outlives(&[HOP], wait_s), "after {wait_s} s");
+    }
+}
+
+#[test]
+fn and_two_fires_that_are_minutes_apart() {
+    for wait_s in [0.0, 2.0, 30.0, 120.0, 600.0] {
+        assert!(slow_flow_outlives(&[HOP, SOURCE], wait_s), "it is lost if the hop burns after {wait_s} s");
+    }
+}
+
 /// An open bug: the survivor probes only after 50 s of silence, and then waits for the other to come back.
 #[test]
 #[should_panic(expected = "the reading is lost")]

@@ -23,7 +23,7 @@ const CARRIERS_SILENCE: u32 = 72;
 /// A carrier's beacons are close together, and a jam or another cell's round can take several in a row.
 const LEAST_CARRIERS_SILENCE: Duration = Duration::from_secs(3);
 /// A silent peer is given up after so many tries, over so many frames and so long at least.
-const TRIES: u8 = 9;
+pub const TRIES: u8 = 9;
 /// Fewer will do if one end can move, if the peer has a crowd, which would have made it call, or if a frame takes this long to earn.
 const FEW_TRIES: u8 = 4;
 const LOSSY: f32 = 0.2;
@@ -157,19 +157,24 @@ impl Cell {
     /// A node with no meeting has no second disk. So any neighbour that it hears is better than a nearer one that has gone silent.
     fn leave_silent_parent(&mut self) {
         let now = self.station.now;
-        let is_heard = |it: &Neighbour| now < it.heard_at + GONE_AFTER;
-        let is_silent = |(node, child): &(&NodeId, &Child)| {
-            !child.has_seat()
-                && child.vigil.failures >= 2
-                && self.neighbours.all.get(node).is_some_and(|it| !is_heard(it))
-        };
         if self.meetings.is_empty()
-            && let Some((&node, _)) = self.children.iter().find(is_silent)
-            && self.neighbours.all.values().any(|it| is_heard(it) && it.shunned_until <= now)
+            && let Some((&node, _)) = self.children.iter().find(|(node, child)| self.has_gone(**node, child))
+            && self.neighbours.all.values().any(|it| now < it.heard_at + GONE_AFTER && it.shunned_until <= now)
         {
             self.end_meeting(node);
             self.shun(node);
         }
+    }
+
+    /// Those that it has met or is joining, unless they seem to have gone. Two nodes that awaited those would never find each other.
+    pub(in crate::cell) fn hopeful_parents(&self) -> impl Iterator<Item = &NodeId> {
+        self.children.iter().filter(|(node, child)| !self.has_gone(**node, child)).map(|(node, _)| node)
+    }
+
+    /// Whether a node that it is joining has neither answered nor been heard.
+    fn has_gone(&self, node: NodeId, child: &Child) -> bool {
+        let is_silent = |it: &Neighbour| it.heard_at + GONE_AFTER <= self.station.now;
+        !child.has_seat() && child.vigil.failures >= 2 && self.neighbours.all.get(&node).is_some_and(is_silent)
     }
 
     fn patience(&self, node: NodeId) -> Patience {

@@ -28,6 +28,7 @@ use embermesh_hop::wire::{CUT_OFF, Call, Depth, Handle, Terms};
 use embermesh_trust::Certificate;
 
 use self::choice::Choice;
+pub use self::liveness::TRIES;
 use self::price::Reception;
 use crate::foreign::Overheard;
 use crate::handshake::Identity;

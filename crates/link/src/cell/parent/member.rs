@@ -14,11 +14,14 @@ use rand::Rng;
 
 use super::pace::{LONGEST_PAUSE, Pace};
 use super::schedule::{ACKNOWLEDGING_TURN, Claim, Grant};
+use crate::cell::neighbours::TRIES;
 use crate::{Lane, Outbound};
 
 /// So many turns in a row may be lost by chance. Before each further one, it waits for a time that doubles so often at most.
 const EAGER_TRIES: u8 = 2;
 const MOST_DOUBLINGS: u8 = 6;
+/// On a calm channel, longer waits would only put off the news that a child has gone, and with it the mirrors that replace it.
+const CALM_DOUBLINGS: u8 = 3;
 const STARVING_AFTER: Duration = Duration::from_secs(120);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 /// An answer waits no longer than the first for a turn to go with. A reading that has waited for the second will miss the 30 s.
@@ -416,7 +419,9 @@ impl Member {
             } else {
                 doublings
             };
-            let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(MOST_DOUBLINGS));
+            let is_calm = self.vigil.failures <= TRIES && !station.floor.is_contended(station.now);
+            let most = if is_calm { CALM_DOUBLINGS } else { MOST_DOUBLINGS };
+            let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(most));
             self.rests_until = station.now + longest.mul_f32(station.dice.random());
         }
     }

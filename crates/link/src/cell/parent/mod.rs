@@ -180,6 +180,11 @@ impl Parent {
         seated.map(|member| (member.node, member.own_due(), &member.vigil))
     }
 
+    pub fn has_child(&self, handle: Handle) -> bool {
+        let mut seats = self.handles.range((handle, 0)..=(handle, Seat::MAX));
+        seats.any(|(_, seat)| self.members[usize::from(*seat)].meeting.is_some())
+    }
+
     pub fn hear_sign_of_life(&mut self, from: Handle, now: Instant) {
         for (_, seat) in self.handles.range((from, 0)..=(from, Seat::MAX)) {
             let vigil = &mut self.members[usize::from(*seat)].vigil;

@@ -7,12 +7,12 @@
 use embermesh_bundle::{Instant, Wire};
 use embermesh_hop::seal::CallSeal;
 use embermesh_hop::station::Station;
-use embermesh_hop::timing::NEVER;
+use embermesh_hop::timing::{NEVER, steps_in};
 use embermesh_hop::wire::{Call, FRAME_OVERHEAD, Level, RIDER_BYTES, Rank, Seat, Terms};
 
-use super::Parent;
 use super::member::{Asked, Member};
 use super::schedule::{ACKNOWLEDGING_TURN, Claim, Grant, LEAST_PART, Room};
+use super::{Parent, ROUND};
 use crate::duty::Duty;
 use crate::{Lane, Outbound};
 
@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: usize = 36;
 const SIGNALS_BYTES: usize = 10;
 /// An acknowledgement can tell of no more parcels than this.
 const MOST_UNACKNOWLEDGED: u64 = 16;
+const MOST_CALLS: u32 = 12;
 
 impl Member {
     fn takes_tail(&self, frame_bytes: usize) -> bool {
@@ -43,7 +44,9 @@ impl Parent {
         source: &mut dyn Outbound,
     ) -> u32 {
         let each = station.timing.frame_bytes - OVERHEAD_BYTES;
-        let (most, mut bytes) = (room.call_bytes + each * (station.timing.burst() as usize - 1), 0);
+        // Each call has its own rest, so a slow modem's tail may be longer than a turn.
+        let frames = steps_in(ROUND, station.timing.stride()).clamp(1, MOST_CALLS) as usize;
+        let (most, mut bytes) = (room.call_bytes + each * (frames - 1), 0);
         let mut tailed = Vec::new();
         for (seat, claim) in claims.filter(|(_, claim)| claim.data_bytes >= LEAST_PART) {
             let member = &mut self.members[usize::from(seat)];
