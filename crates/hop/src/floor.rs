@@ -35,6 +35,8 @@ pub struct Floor {
     shut: Range<Instant>,
     /// When all that has been sent and heard will have had its rest.
     eased_at: Instant,
+    /// When the radio will have been idle for long enough to begin something.
+    room_at: Instant,
     /// Until when the cells of these parents have it. After that it is only resting.
     held: [(Handle, Instant); CELLS],
     /// The time for which it has lately been taken, as of `counted_at`.
@@ -54,6 +56,7 @@ impl Floor {
             open_from: now,
             shut: now..now,
             eased_at: now,
+            room_at: now,
             held: [(0, now); CELLS],
             taken: Duration::ZERO,
             counted_at: now,
@@ -85,9 +88,20 @@ impl Floor {
         self.held.iter().find(|(holder, _)| *holder == parent).map_or(Instant::ZERO, |(_, until)| *until)
     }
 
+    /// Until when any cell has it.
+    pub fn last_held(&self) -> Instant {
+        self.held.iter().map(|(_, until)| *until).fold(Instant::ZERO, Instant::max)
+    }
+
+    /// Keeps it closed until the radio has room, however soon a round ends.
+    pub fn await_room(&mut self, now: Instant, room_at: Instant) {
+        self.room_at = room_at;
+        self.close(now, room_at);
+    }
+
     /// Whether somebody has it or is about to, or it needs a long rest. Otherwise an answer may go, though it is not open.
     pub fn is_held(&self, now: Instant) -> bool {
-        self.held.iter().any(|(_, until)| now < *until) || self.shut.contains(&now) || now + BURST / 2 < self.open_from
+        now < self.last_held() || self.shut.contains(&now) || now + BURST / 2 < self.open_from
     }
 
     /// Lets nothing but an answer begin before `until`.
@@ -104,7 +118,7 @@ impl Floor {
             return self.reserve(parent, now, until);
         }
         self.held.iter_mut().filter(|(holder, _)| *holder == parent).for_each(|held| held.1 = until);
-        let open_from = self.held.iter().map(|(_, until)| *until).fold(self.rested_at(now), Instant::max);
+        let open_from = self.last_held().max(self.rested_at(now)).max(self.room_at);
         self.leave_out(self.open_from - open_from);
         self.open_from = self.open_from.min(open_from);
     }

@@ -12,11 +12,16 @@ use crate::handshake::Own;
 use crate::lane::Lane;
 use crate::seal::CallSeal;
 use crate::timing::{LAG, Timing, steps_in};
-use crate::wire::{CALL, Handle, Hold, JOIN};
+use crate::wire::{CALL, Handle, Hold, JOIN, Terms};
 
 const RIVALS_REMEMBERED: Duration = Duration::from_secs(20);
 const RUSH_REMEMBERED: Duration = Duration::from_secs(120);
 const LONGEST_LAG: Duration = Duration::from_secs(2);
+/// That is more than the longest pause between calls.
+const PLAN_REMEMBERED: Duration = Duration::from_secs(30);
+/// A call and a round with no bookings take no longer than either.
+const LONGEST_ROUND: Duration = Duration::from_millis(3200);
+const ROUND_FRAMES: u32 = 14;
 const LEAST_STRAIN: u32 = 4;
 const MOST_STRAIN: u32 = 256;
 /// Among few nodes it grows only to this much for each, since a wider window would leave the channel idle.
@@ -34,8 +39,7 @@ pub struct Station {
     pub timing: Timing,
     pub floor: Floor,
     busy: Busy,
-    /// No parent plans its rests. A datagram that is lost takes its time too, so it leaves room for one more than it has heard.
-    pub is_unplanned: bool,
+    planned_until: Instant,
     pub call_seal: CallSeal,
     pub join_seal: CallSeal,
     /// The latest time that the caller has given.
@@ -79,7 +83,7 @@ impl Station {
             timing,
             floor: Floor::new(timing.slot(), now),
             busy: Busy::default(),
-            is_unplanned: true,
+            planned_until: now,
             call_seal: CallSeal::of_kind(&fleet_key, CALL, timing.frame_bytes),
             join_seal: CallSeal::of_kind(&fleet_key, JOIN, timing.frame_bytes),
             now,
@@ -167,26 +171,54 @@ impl Station {
     pub fn send_in(&mut self, cell: Handle, bytes: usize, follows: Duration) {
         let airtime = self.timing.airtime(bytes);
         (self.sending_until, self.last_sent) = (self.now + airtime, (cell, airtime, follows));
+        self.count_busy(self.sending_until, airtime);
         self.floor.reserve(cell, self.now, self.now + airtime + follows);
         // Others use the air while it waits for an erratic modem.
         self.floor.leave_out(follows.min(2 * (self.timing.guard() - self.timing.margin())));
         self.floor.rest(self.now, self.now, airtime * 8 / 7);
-        self.count_busy(self.sending_until, airtime);
     }
 
-    /// Counts a datagram that `ends` then. Nothing begins in open time until the radio has room for a frame.
+    /// Counts a datagram that `ends` then, and any that were lost before it.
     pub fn count_busy(&mut self, ends: Instant, airtime: Duration) {
+        let began = Instant::ZERO + (ends - Instant::ZERO).saturating_sub(airtime);
+        self.busy.fear_loss(began.min(self.floor.last_held()), self.lost_by(began));
         self.busy.count(ends, airtime);
-        self.floor.close(self.now, self.has_room_at(self.timing.frame_bytes));
+        self.await_room();
     }
 
-    /// Whether it can send so many bytes now, and keep its radio under 90%. No parent knows all that its child hears.
+    /// The datagram that has just been heard had no turn, so it stands for so many `others` that have collided.
+    pub fn fear_collisions(&mut self, others: u32) {
+        self.busy.fear_collisions(others);
+        self.await_room();
+    }
+
+    /// Takes the terms of a call that has been heard or sent.
+    pub fn follow_plan(&mut self, terms: Terms) {
+        self.planned_until = if terms.books { self.now + PLAN_REMEMBERED } else { self.planned_until };
+    }
+
+    /// Keeps open time shut until the radio has room for all that one datagram may set off.
+    pub fn await_room(&mut self) {
+        let frame = self.timing.frame();
+        let follows = if self.is_planned() { frame } else { (frame * ROUND_FRAMES).min(LONGEST_ROUND).max(frame) };
+        self.floor.await_room(self.now, self.busy.has_room_at(follows, Some(self.lost_by(self.now))));
+    }
+
+    /// Whether it can send so many bytes in a turn, and keep its radio under 90%. No parent knows all that its child hears.
+    /// Fears do not count, since a turn that it left unused would add to them.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.has_room_at(bytes) <= self.now
+        self.busy.has_room_at(self.timing.airtime(bytes), None) <= self.now
     }
 
-    fn has_room_at(&self, bytes: usize) -> Instant {
-        self.busy.has_room_at(self.timing.airtime(bytes), self.timing.frame() * self.is_unplanned.into())
+    /// Whether a parent in earshot takes bookings. Its rounds have their rests built in.
+    fn is_planned(&self) -> bool {
+        self.now < self.planned_until
+    }
+
+    /// A datagram that is lost takes its time too. In a round with no rests, any silence since the last one may be that.
+    fn lost_by(&self, time: Instant) -> Duration {
+        let silent_from = self.busy.until() + self.timing.lag + self.timing.guard();
+        (time.min(self.floor.last_held()) - silent_from) * u32::from(!self.is_planned())
     }
 
     /// A datagram of this `airtime` has been heard. If this node took its modem to be sending meanwhile, that was in fact waiting

@@ -229,6 +229,7 @@ impl Uplink {
         let body = (datagram.first() == Some(&CALL)).then(|| self.station.call_seal.open(datagram)).flatten();
         let Some(call) = body.and_then(|body| Call::from_bytes(body).ok()) else { return Vec::new() };
         self.station.floor.amend(self.station.handle_of(call.from.node), now, now + call.round(&timing));
+        self.station.follow_plan(call.terms);
         self.note_candidate(&call);
         let is_fresh = |it: &&mut Parent| it.node == call.from.node && it.last_call != Some((call.from, call.counter));
         let Some(parent) = self.parent.as_mut().filter(is_fresh) else { return Vec::new() };

@@ -15,6 +15,8 @@ use crate::{Event, Lane, MAX_PEERS};
 
 /// In thousandths of the time. Cells that cannot all hear each other lose most of what they send beyond this load.
 const FULL: u32 = 600;
+/// Of the joins and reveilles of a crowd that has yet to count itself, as few as one in three get through.
+pub const COLLIDED_IN_A_RUSH: u32 = 2;
 const IGNORED_KNOCKS: u8 = 2;
 /// A hub that answers a beacon allows for so many others that it cannot hear.
 const HIDDEN_HUBS: u32 = 3;
@@ -41,6 +43,10 @@ impl Cell {
             self.children.values_mut().for_each(|child| child.handle_delay(left_at, delay));
         }
         if let Some(head) = FrameHead::parse(datagram) {
+            // Another cell's frames would not slow down for this node's silence.
+            let is_own =
+                head.to == self.station.handle || self.children.values().any(|it| it.parents_handle() == head.to);
+            (is_own && !head.is_in_turn).then(|| self.station.fear_collisions(1));
             self.hear_frame(head, datagram);
         } else if datagram.first() == Some(&JOIN) {
             let join = self.station.join_seal.open(datagram).and_then(|body| Join::from_bytes(body).ok());
@@ -122,6 +128,7 @@ impl Cell {
     fn hear_join(&mut self, from: SocketAddr, join: &Join) -> Option<()> {
         let (now, me, node) = (self.station.now, self.station.own.party, join.from.node);
         self.speaker = Some(node);
+        (!join.is_in_turn).then(|| self.station.fear_collisions(COLLIDED_IN_A_RUSH));
         if join.is_search() {
             // Four slots are drawn among for each of the crowd, and for this node.
             let crowd = if self.station.role == Role::Sensor { self.crowd().min(ANSWERS_SPREAD / 4 - 2) } else { 0 };
@@ -179,6 +186,7 @@ impl Cell {
         if !self.is_above(self.station.handle_of(node)) {
             self.keep_out_of_round(call);
         }
+        self.station.follow_plan(call.terms);
         self.station.hear_round(call.round(&self.station.timing));
         if matches!(call.role, Role::Post | Role::Truck) && call.welcomes.len() > 1 && call.terms.crowd.get() > FEW {
             self.station.give_way(self.station.timing.frame() * JOINS_STEP);

@@ -15,6 +15,7 @@ use embermesh_hop::wire::Handle;
 use rand::Rng;
 
 use super::Cell;
+use super::receive::COLLIDED_IN_A_RUSH;
 use crate::Lane;
 use crate::ip::FEW;
 use crate::rota::{Errand, Hearing, Hours, reach};
@@ -133,6 +134,7 @@ impl Cell {
     pub(super) fn follow_reveille(&mut self, hearing: &Hearing) {
         let (now, node) = (self.station.now, hearing.from);
         self.station.rush_heard_at = Some(now);
+        self.station.fear_collisions(COLLIDED_IN_A_RUSH);
         if let Some(neighbour) = self.neighbours.all.get_mut(&node)
             && neighbour.party.incarnation == hearing.incarnation
         {

@@ -67,7 +67,7 @@ impl Cell {
         self.follow_distance(source.distance(), duty);
         self.review_joins(duty, source);
         self.keep_hours();
-        self.station.is_unplanned = self.crowd() <= FEW;
+        self.station.await_room();
         self.station.crowd = self.crowd();
         self.change_sides();
         self.follow_hush();

@@ -288,6 +288,7 @@ impl Parent {
         } else {
             timing.guard() + if is_lent { LAG } else { timing.lag } + call.round(&timing)
         };
+        station.follow_plan(call.terms);
         station.send(datagram.len(), follows);
         if !seats.is_empty() {
             station.floor.leave_out(tail);
