@@ -56,7 +56,7 @@ def test_old_orders_are_listed_with_their_lone_members_and_a_file_warns_of_its_t
     assert cancel.evaluate("(it) => it.getBoundingClientRect().right") <= PHONE
     page.evaluate("window.leavesQuestionsOpen = true")
     cancel.click()
-    expect(page.locator("#question-words")).to_contain_text("never get what waits for it: install")
+    expect(page.locator("#question-words")).to_contain_text("also cancels what waits for it: install")
     rig.kill(1)
     expect(page.locator("#pulse")).to_contain_text("no answer")
     assert page.locator("#question-yes").evaluate(IS_ON_TOP)

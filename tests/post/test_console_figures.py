@@ -4,6 +4,7 @@ import pytest
 from playwright.sync_api import expect
 from rig import eventually
 from test_console import log_in, send
+from test_groups import inbox
 
 from embermesh import Outgoing, Refused
 
@@ -82,10 +83,10 @@ def test_held_tasks_are_counted_and_a_cancelled_one_does_not_blame_its_file(rig,
     post.send_order("2,3", "image", lifetime_s=3600, key="v2", file="v2.bin")
     post.send_order("2,3", "install", lifetime_s=3600, key="install", after="v2")
     post.call("POST", "/v1/post/orders/install/cancel", node=3)
-    rig.start(3).read_inbox(None)
-    eventually(lambda: post.order("install").members[3] == "expired")
+    device = rig.start(3)
+    eventually(lambda: not inbox(device) and post.order("install").members[3] == "expired")
     log_in(page, rig)
-    expect(page.locator("#tasks-note")).to_contain_text("1 task that the post holds")
+    expect(page.locator("#orders tr", has_text="install")).to_contain_text("1 held")
     page.locator("#orders tr", has_text="install").get_by_text("Map").click()
     expect(page.locator("#missing li", has_text="expired")).to_contain_text("; it was cancelled")
 

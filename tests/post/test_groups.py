@@ -50,32 +50,35 @@ def test_an_order_can_go_to_ranges_a_role_an_area_or_those_in_several(rig):
     assert post.status()["counters"]["accepted"] == 3
 
 
-def test_a_task_waits_for_its_file_through_a_crash_and_holds_up_no_other(rig):
+def test_a_task_waits_for_its_file_through_a_crash_and_a_later_one_waits_behind_it(rig):
     post, near = rig.enrol(FLEET).start(1, "[post]"), rig.start(2)
     (rig.folder / "v2.bin").write_bytes(IMAGE)
     group(rig, "send", "role:sensor", "--file", "v2.bin", "-k", "image")
     assert group(rig, "send", "role:sensor", "install", "--after", "image", "-k", "go") == "waiting: 3 held"
-    post.send(Outgoing(2, "urgent", "task"))
-    eventually(lambda: len(near.read_inbox(None).items) == 2)
-    (file,), body = [it for it in near.read_inbox(None).items if it.class_ == "bulk"], io.BytesIO()
+    post.send(Outgoing(2, "rollback", "task"))
+    (file,), body = eventually(lambda: near.read_inbox(None).items), io.BytesIO()
+    eventually(lambda: post.status()["blocking_tasks"] == [post.order("go").ids[2]])
     near.download(file, body)
     assert (body.getvalue(), post.order("go").members[2]) == (IMAGE, "held")
     rig.kill(1)
-    assert sorted(inbox(near)) == ["urgent", "v2.bin"]
+    handed = []
+    eventually(lambda: handed.extend(inbox(near)) or "rollback" in handed)
+    assert handed == ["v2.bin", "install", "rollback"]
     rig.restart(1)
-    assert eventually(lambda: inbox(near)) == ["install"]
     assert "node 4, never heard here: held; its file is missing: it waits for" in group(rig, "state", "go", "--missing")
 
     group(rig, "cancel", "image", "--node", "4")
-    # After the restart, only the member can confirm that it never had the task.
+    # Only the member can confirm that it never had the task.
     assert post.cancel_order("go", node=7).members[7] == "overdue"
     without_file, without_task = rig.start(4), rig.start(7)
-    assert eventually(lambda: inbox(without_task)) == ["v2.bin"]
-    eventually(lambda: inbox(without_file) in ([], ["skipped"]) and post.order("go").state == "incomplete")
+    handed = []
+    eventually(lambda: handed.extend(inbox(without_task) + inbox(without_file)) or "v2.bin" in handed)
+    eventually(lambda: handed.extend(inbox(without_task) + inbox(without_file)) or post.order("go").state != "waiting")
+    assert [it for it in handed if it != "skipped"] == ["v2.bin"]
     assert post.order("go").members == {2: "delivered", 4: "expired", 7: "expired"}
     with pytest.raises(subprocess.CalledProcessError):
         group(rig, "state", "image", "--wait")
-    assert (post.order("image").missing.keys(), post.order("go").ids.keys()) == ({4}, {2})
+    assert post.order("image").missing.keys() == {4}
 
 
 def test_a_role_has_a_member_with_new_keys_that_has_not_been_heard_since(rig):

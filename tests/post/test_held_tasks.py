@@ -9,7 +9,7 @@ import pytest
 from rig import BINARY, eventually
 from test_groups import group, inbox
 
-from embermesh import Outgoing, Refused
+from embermesh import Outgoing
 
 
 def send_file(rig):
@@ -60,8 +60,8 @@ def handed_since(post, device):
 
 def confirm_that_it_never_ran(rig, post):
     late, handed = rig.start(3), []
-    eventually(lambda: handed.extend(inbox(late)) or (handed and post.order("go").state != "waiting"))
-    assert (post.order("go").members, handed) == ({2: "delivered", 3: "expired"}, ["v2.bin"])
+    eventually(lambda: handed.extend(inbox(late)) or ("v2.bin" in handed and post.order("go").state != "waiting"))
+    assert (post.order("go").members, set(handed)) == ({2: "delivered", 3: "expired"}, {"v2.bin", "skipped"})
 
 
 def test_a_restored_folder_does_not_call_a_task_expired_that_it_has_sent(rig):
@@ -94,14 +94,14 @@ def test_the_orders_can_be_repeated_after_the_folder_is_lost(rig):
     assert handed_since(post, device) == []
 
 
-def test_a_post_that_has_been_replaced_refuses_a_task_that_it_may_have_sent(rig):
+def test_a_post_that_has_been_replaced_does_not_have_a_task_run_again(rig):
     post = hold_and_copy(rig)
     device = install(rig, post)
     rig.replace_post()
     send_file(rig)
-    with pytest.raises(Refused, match="a disk that this post has lost"):
-        send_task(post)
-    assert handed_since(post, device) == []
+    send_task(post)
+    assert handed_since(post, device) == ["skipped"]
+    eventually(lambda: not inbox(device) and post.order("go").members[2] == "in_doubt")
 
 
 def test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task(rig):
@@ -109,12 +109,11 @@ def test_an_old_folder_beside_a_new_disk_asks_the_members_who_has_had_the_task(r
     device = install(rig, post)
     rig.replace_post()
     restore(rig, "post")
-    assert eventually(lambda: inbox(device)) == ["skipped"]
     assert handed_since(post, device) == []
     order = json.loads(group(rig, "cancel", "go", "--json"))
-    assert set(order["counts"]) <= {"overdue", "in_doubt"}
+    assert set(order["counts"]) <= {"overdue", "delivered"}
     absent, handed = rig.start(3), []
-    settled = {2: "in_doubt", 3: "expired"}
+    settled = {2: "delivered", 3: "expired"}
     eventually(lambda: handed.extend(inbox(absent) + inbox(device)) or post.order("go").members == settled)
     assert "install" not in handed
 
@@ -144,8 +143,8 @@ def test_a_folder_and_a_disk_that_are_restored_together_do_not_send_the_task_aga
     device = install(rig, post)
     restore(rig, "data", "post")
     eventually(lambda: post.order("image").members[2] == "delivered")
-    assert handed_since(post, device) == ["skipped"]
-    eventually(lambda: post.order("go").members == {2: "in_doubt", 3: "held"})
+    assert handed_since(post, device) == []
+    eventually(lambda: post.order("go").members == {2: "delivered", 3: "held"})
     late, handed = rig.start(3), []
     eventually(lambda: handed.extend(inbox(late)) or post.order("go").members[3] == "delivered")
     assert handed == ["v2.bin", "install"]
@@ -193,16 +192,20 @@ def test_a_task_that_was_shown_as_expired_does_not_run_from_an_old_folder_beside
     rig.replace_post()
     restore(rig, "post")
     send_file(rig)
-    eventually(lambda: handed.extend(inbox(device)) or post.order("go").members[2] == "in_doubt")
+    send_task(post)
     assert "install" not in handed + handed_since(post, device)
 
 
 @pytest.mark.parametrize("old_folders", [[], ["post"]], ids=["as it was", "with an old folder"])
-def test_what_0_5_0_is_holding_comes_through_the_upgrade_and_runs_once(rig, release_0_5, monkeypatch, old_folders):
+@pytest.mark.parametrize("release", ["release_0_5", "last_release"])
+def test_what_an_earlier_release_is_holding_runs_once_and_before_later_tasks(
+    rig, request, release, monkeypatch, old_folders
+):
+    earlier = request.getfixturevalue(release)
     restart = rig.restart
     with monkeypatch.context() as old:
-        old.setattr("rig.BINARY", release_0_5)
-        old.setattr(rig, "restart", lambda node: restart(node, release_0_5))
+        old.setattr("rig.BINARY", earlier)
+        old.setattr(rig, "restart", lambda node: restart(node, earlier))
         post = hold_and_copy(rig)
         device = install(rig, post)
         rig.start(3)
@@ -211,7 +214,12 @@ def test_what_0_5_0_is_holding_comes_through_the_upgrade_and_runs_once(rig, rele
     restore(rig, *old_folders)
     assert rig.nodes[1].args[0] == BINARY
     assert handed_since(post, device) == []
-    late, handed = rig.restart(3, release_0_5), []
-    eventually(lambda: handed.extend(inbox(late)) or post.order("go").state == "delivered")
+    post.send(Outgoing(3, "rollback", "task"))
+    late, handed = rig.restart(3, earlier), []
+    # It cannot wait for a file, so it takes the task only once it is upgraded too.
+    eventually(lambda: handed.extend(inbox(late)) or post.order("image").state == "delivered")
+    rig.kill(3)
+    late = rig.restart(3)
+    eventually(lambda: handed.extend(inbox(late)) or "rollback" in handed)
     restore(rig)
-    assert (handed_since(post, device), handed + inbox(late)) == ([], ["v2.bin", "install"])
+    assert (handed_since(post, device), handed + inbox(late)) == ([], ["v2.bin", "install", "rollback"])

@@ -362,7 +362,7 @@ class Node:
         """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused".
 
         `group` is a name, or words such as "41,50-59", "role:sensor" or "area:North". With `file`, the body is a file of
-        that name. With `after`, each member is sent the task once it has the file of the order with that key.
+        that name. With `after`, each member runs the task once it has the file of the order with that key.
 
         Its own retries are safe even if the whole post is replaced. With `bookings`, so are yours.
         """

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 
 use crate::{Booking, Envelope, Fingerprint};
 
@@ -26,6 +26,15 @@ pub struct Group {
     pub name: Option<String>,
     /// The members remember a task's key too, so that it runs once even if its issuer forgets having sent it.
     pub is_errand: bool,
+    /// For a task, the file that each member must have read first. The task waits for it there, in its place in the order.
+    pub after: BTreeMap<NodeId, AwaitedFile>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AwaitedFile {
+    pub id: MessageId,
+    /// It has been delivered or has expired, so a member that lacks it need not wait.
+    pub has_ended: bool,
 }
 
 impl Group {
@@ -38,6 +47,7 @@ impl Group {
             bookings: Vec::new(),
             name: None,
             is_errand: false,
+            after: BTreeMap::new(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! A task that its issuer's node holds back from each member until that member has a file.
+//! A task that release 0.5.0 or 0.6.0 held back from each member until that member had a file.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::Address;
 pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
-pub use group::{Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
+pub use group::{AwaitedFile, Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
 pub use health::{Gauges, Health, are_sound};
 pub use hold::{HeldFor, Hold, Stage};
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
@@ -60,12 +60,10 @@ pub enum Request {
     Hold(Box<Hold>),
     /// Replies `Holds`.
     ListHolds,
-    /// Sends each held task to the members that are due for it. Replies `Submitted`.
+    /// Sends the tasks that an earlier release held back. Replies `Submitted`.
     ReleaseHeld,
     /// Replies `Keyed` with the messages that have been accepted under any of these keys, and whose keys still last.
     RecallKeys(Vec<String>),
-    /// Replies `Starts`, once the next start is sure to know this one.
-    RecallStarts(Vec<Epoch>),
     /// Starts a message that is too large to hold in memory. Replies `Uploading`, or `Submitted` at once.
     BeginUpload { envelope: Envelope, len: u64 },
     /// Replies `Uploading` until the last byte is in or the upload fails, and then `Submitted`.
@@ -198,11 +196,6 @@ pub enum Reply {
     Holds(BTreeMap<String, bool>),
     Keyed(Vec<MessageId>),
     Ended(Vec<MessageId>),
-    /// Which of the starts that were asked about are among this disk's latest.
-    Starts {
-        known: Vec<Epoch>,
-        present: Epoch,
-    },
     Uploading(MessageId),
     Inbox(Page<Entry>),
     Body(Vec<u8>),
@@ -426,6 +419,8 @@ pub enum Refusal {
     NotAnIssuer,
     #[error("that node is a leaf, which takes only tasks, and only from a post")]
     NotForALeaf,
+    #[error("that member has not been sent the file that the task is to wait for; repeat the file's order first")]
+    FileNotSent,
     #[error("only a post that is certified to issue tasks can publish plans")]
     NotAPlanner,
     #[error("the plan cannot be used: {fault}")]

@@ -74,7 +74,7 @@ enum Action {
         /// What the members are to call the file [default: its own name]
         #[arg(long, conflicts_with = "text")]
         name: Option<String>,
-        /// Send each member the task only once it has the file of this order
+        /// Have each member run the task only once it has the file of this order. Its later tasks wait until then
         #[arg(long, value_name = "KEY")]
         after: Option<String>,
         /// Names the order, and makes it safe to repeat the command

@@ -3,7 +3,7 @@
 import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number, size, who } from "./text.js";
 
 const MEANINGS = {
-  held: "The post sends it once the device has its file.",
+  held: "It runs once the device has its file. Later tasks for that device wait behind it.",
   accepted: "On this post's disk. No other node is known to have taken it on.",
   handed_on: "Another node has confirmed that it took it on.",
   overdue: "It may have run. Wait for the outcome before sending it again.",
@@ -32,8 +32,7 @@ export function showTasks({ tasks, counts, orders }, filter, hasMore, names, me)
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
   fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to), task.from === (me ?? task.from))));
-  const held = orders.reduce((sum, order) => sum + (order.counts.held ?? 0), 0);
-  const remark = held ? `Orders has ${count(held, "task")} that the post holds for a file.` : tasks.length ? "" : "There are none.";
+  const remark = tasks.length ? "" : "There are none.";
   fill(byId("tasks-note"), [...(hasMore ? [button("link", "olderTasks", "", "Older")] : []), ...(remark ? [note(` ${remark}`)] : [])]);
 }
 
@@ -90,7 +89,7 @@ export function nameFile(order, orders) {
 function cancelButton(order, orders) {
   const made = button("", "cancelOrder", order.key, "Cancel");
   const waiting = orders.filter(({ after, counts }) => after === order.key && counts.held).map(({ body }) => body.text ?? "a task");
-  if (waiting.length) made.dataset.warning = `\n\nThose that lack the file then never get what waits for it: ${waiting.join("; ")}`;
+  if (waiting.length) made.dataset.warning = `\n\nFor those that lack the file, this also cancels what waits for it: ${waiting.join("; ")}`;
   return made;
 }
 

@@ -1,7 +1,7 @@
 //! Sending one task or file to every member of a group, in a way that is safe to repeat.
 
 mod areas;
-pub mod held;
+pub(crate) mod held;
 mod recall;
 mod recipients;
 mod submitting;
@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use embermesh_api::{Booking, MAX_INLINE_BYTES, MAX_LIFETIME, Refusal, Reply, Request};
-use embermesh_bundle::{Class, NodeId};
+use embermesh_api::{Booking, MAX_LIFETIME, Refusal, Reply, Request};
+use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{Base64, Seconds, body_of};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
@@ -23,8 +23,9 @@ pub(crate) use self::submitting::group_key;
 use self::submitting::{Attempt, by_member, member_key};
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::groups::{After, MOST_MEMBERS, Order, TooManyOrders};
+use crate::picture::groups::{MOST_MEMBERS, Order, TooManyOrders};
 use crate::picture::intake::Planned;
+use crate::picture::tasks::TaskState;
 use crate::picture::{Excerpt, Picture};
 
 /// The radios are served between one batch and the next.
@@ -48,7 +49,7 @@ pub struct NewOrder {
     /// Makes the body a file of this name, and not a task.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
-    /// The key of an order for a file. Each member is sent this task once it has that file. Such an order uses no `bookings`.
+    /// The key of an order for a file. Each member runs this task once it has read that file, and its later tasks wait behind it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after: Option<String>,
     /// From `POST /v1/post/bookings`. The caller keeps them, so a retry is safe even if the whole post is replaced.
@@ -220,8 +221,9 @@ impl Post {
     ) -> Result<Vec<(NodeId, Booking)>, Failure> {
         let _turn = self.sending.lock().await;
         let (_, mut unbooked) = self.with(|picture, now| plan(picture, now, to, &attempt))?;
-        // Any later task for its member would lapse the booking of one that waits for a file.
-        unbooked.retain(|member| !is_booked(member) && attempt.contents.after.is_none());
+        let is_held =
+            self.with(|picture, _| picture.groups.orders.get(attempt.key).is_some_and(|it| it.after.is_some()));
+        unbooked.retain(|member| !is_booked(member) && !is_held);
         let booked = attempt.book(&unbooked, &[]).await?;
         Ok(booked.into_iter().filter_map(|(member, it)| Some((member, it.ok()?))).collect())
     }
@@ -266,29 +268,20 @@ pub async fn send(
     let attempt = contents.attempt(desk, &key);
     let (new, unsent) = desk.with(|picture, now| plan(picture, now, to, &attempt))?;
     let is_new = new.is_some();
-    let is_held = contents.after.is_some() && held::list(desk).await?.contains_key(&group_key(&key, &attempt.digest));
-    let has_sent = desk.with(|picture, _| picture.groups.orders.get(&key).is_some_and(|it| it.ids().next().is_some()));
+    let (is_held, has_sent) = desk.with(|picture, _| {
+        picture.groups.orders.get(&key).map_or((false, false), |it| (it.after.is_some(), it.ids().next().is_some()))
+    });
     let mut this_try = Try { is_repeat: is_held || has_sent };
     if let Some(order) = new {
-        // A node that has the task knows who has had it, whatever the folder has lost.
-        if let Some(file) = contents.after.as_ref().filter(|_| !is_held) {
-            recall::check_file(desk, file, &unsent).await?;
-        }
         desk.with(|picture, _| picture.groups.add_order(key.clone(), order, &mut picture.tasks)).map_err(too_many)?;
     }
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    if contents.after.is_some() && !is_new {
+    if is_held {
         // Those that were refused get another try.
         let again = unsent.iter().map(|&member| (member, None));
         desk.with(|picture, _| picture.groups.orders.edit(&key).map(|order| order.members.extend(again)));
         held::square(desk, &key, &held::list(desk).await?, |_| false).await??;
-        return Ok(this_try);
-    } else if contents.after.is_some() {
-        let taken = held::exchange(desk, &key, true, |_| false).await?;
-        taken.inspect_err(|_| desk.with(|picture, _| drop(picture.groups.orders.remove(&key))))?;
-        // Its end date must outlast the node's disk. The task is held whatever this says.
-        let _ = desk.save().await;
         return Ok(this_try);
     }
     recall::send_lost_files(contents.attempt(desk, &key), bookings.unwrap_or_default()).await?;
@@ -298,7 +291,8 @@ pub async fn send(
     let answers = attempt.submit(&unsent, bookings).await?;
     // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
     let is_members_own = |it: &Refusal| {
-        it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed)
+        it.is_temporary()
+            || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed | Refusal::FileNotSent)
     };
     let fault = answers.values().filter_map(|answer| answer.as_ref().err()).find(|refusal| !is_members_own(refusal));
     if let Some(refusal) = fault.filter(|_| is_new && answers.values().all(Result::is_err)) {
@@ -326,12 +320,13 @@ pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Res
     held::stop(desk, key, is_meant).await?;
     let open: Vec<_> = desk.with(|picture, now| {
         only.into_iter().for_each(|member| give_up(picture, key, member, now));
-        let order = &picture.groups.orders[key];
-        let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
-        // A crash may have come between a task's acceptance and the record of it.
-        let booked =
-            order.members.keys().filter_map(|&to| picture.bookings.get(&member_key(key, &order.digest, to), now));
-        let ids: BTreeSet<_> = order.ids().chain(booked.map(|booking| booking.id())).collect();
+        let is_open = |id: &MessageId| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
+        let mut ids = messages_of(picture, key, now);
+        // A task is stopped with its file, even if the file then turns out to have arrived.
+        for (own, order) in picture.groups.orders.iter().filter(|(_, order)| order.awaited() == Some(key)) {
+            let has_file = |to| picture.groups.file_for(order, to, &picture.tasks) == Some(TaskState::Delivered);
+            ids.extend(messages_of(picture, own, now).into_iter().filter(|id| !has_file(id.flow.destination)));
+        }
         ids.into_iter().filter(|id| is_meant(&id.flow.destination) && is_open(id)).collect()
     });
     for tasks in open.chunks(CANCELS_PER_BATCH) {
@@ -344,6 +339,13 @@ pub async fn cancel(desk: &impl Desk, key: &String, only: Option<NodeId>) -> Res
         }
     }
     desk.save().await
+}
+
+/// A crash may have come between a message's acceptance and the record of it, so this has those that are only booked too.
+fn messages_of(picture: &Picture, key: &String, now: Moment) -> BTreeSet<MessageId> {
+    let order = &picture.groups.orders[key];
+    let booked = order.members.keys().filter_map(|&to| picture.bookings.get(&member_key(key, &order.digest, to), now));
+    order.ids().chain(booked.map(|booking| booking.id())).collect()
 }
 
 /// The member is not to be sent the order, unless it has been.
@@ -381,7 +383,7 @@ fn plan<D>(
         return Ok((None, order.unsent().collect()));
     }
     let (nodes, until) = (members?, now.plus(contents.lifetime.min(MAX_LIFETIME)));
-    contents.after.iter().try_for_each(|file| check_held(picture, file, &nodes, contents))?;
+    contents.after.iter().try_for_each(|file| check_awaited(picture, file, &nodes, contents))?;
     let order = Order {
         number: 0,
         group,
@@ -392,31 +394,21 @@ fn plan<D>(
         cancelled: false,
         members: nodes.iter().map(|&node| (node, None)).collect(),
         file: contents.file.clone(),
-        after: contents.after.clone().map(|order| After {
-            order,
-            until,
-            ends_ms: None,
-            task: Base64(contents.body.clone()),
-            unsure: BTreeSet::new(),
-            not_yet_expired: BTreeMap::new(),
-            is_overdue: false,
-        }),
+        awaits: contents.after.clone(),
+        after: None,
         given_up: BTreeSet::new(),
     };
     Ok((Some(order), nodes.into_iter().collect()))
 }
 
-/// The node sees a task that waits for a file only later, so the post finds what is wrong with it now.
-fn check_held(picture: &Picture, key: &str, members: &BTreeSet<NodeId>, task: &Contents) -> Result<(), Failure> {
+fn check_awaited(picture: &Picture, key: &str, members: &BTreeSet<NodeId>, task: &Contents) -> Result<(), Failure> {
     let awaited = picture.groups.orders.get(key).ok_or_else(|| unknown("order", key))?;
     if task.file.is_some() || awaited.file.is_none() {
         Err(Failure::bad_request("only a task can wait, and only for an order that is a file"))
+    } else if awaited.cancelled {
+        Err(Failure::bad_request(format!("the file of the order {key:?} is cancelled")))
     } else if let Some(stranger) = members.iter().find(|member| !awaited.members.contains_key(member)) {
         Err(Failure::bad_request(format!("node {stranger} is not sent the file of the order {key:?}")))
-    } else if task.body.len() as u64 > MAX_INLINE_BYTES {
-        Err(Refusal::TooLarge { limit_bytes: MAX_INLINE_BYTES }.into())
-    } else if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&task.lifetime) {
-        Err(Refusal::BadLifetime.into())
     } else {
         Ok(())
     }

@@ -78,7 +78,7 @@ pub enum Control {
     CallOff(CallOff),
     /// From a device: no task but this one has had its turn on the errand, if it `is_sure`.
     CalledOff { errand: [u8; 10], task: Option<MessageId>, is_sure: bool },
-    /// From a device that was [asked](CallOff::about_file): it has the file for which this errand waits.
+    /// From a device that was [asked](CallOff::file_in_question): it has the file for which this errand waits.
     HasFile { errand: [u8; 10] },
     /// From a source that lacks its destination's key. It has a [retired](Self::is_retired) tag, so that earlier releases sign
     /// for it, and their receipts have the key.
@@ -163,12 +163,7 @@ pub struct CallOff {
 }
 
 impl CallOff {
-    /// One that bars nothing, and only asks whether the device has a file. Earlier releases sign for it too.
-    pub fn about_file(errand: [u8; 10], file: MessageId) -> Self {
-        let mark = AfterFile { file: (file.flow.epoch, file.seq), held_s: None, others: Vec::new() };
-        Self { errand, left_s: 0, over_s: 0, resumed: Some(mark) }
-    }
-
+    /// One with no time held bars nothing. With it, a post of 0.6.0 asks whether the device has a file.
     pub fn file_in_question(&self) -> Option<&AfterFile> {
         self.resumed.as_ref().filter(|mark| mark.held_s.is_none())
     }

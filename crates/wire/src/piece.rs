@@ -12,6 +12,7 @@ use embermesh_bundle::{
 use embermesh_trust::Certificate;
 
 use crate::Coding;
+use crate::after_file::FILE_WAIT_KIND;
 use crate::object::Content;
 
 pub const TAG_BYTES: usize = 12;
@@ -228,7 +229,8 @@ impl Wire for Head {
 impl Head {
     /// Whether this release may deliver the message. It must know every odd extension.
     pub fn is_understood(&self) -> bool {
-        self.extensions.iter().all(|one| one.kind % 2 == 0 || one.port().is_some() || one.object().is_some())
+        let is_known = |one: &Extension| one.kind == FILE_WAIT_KIND || one.port().is_some() || one.object().is_some();
+        self.extensions.iter().all(|one| one.kind % 2 == 0 || is_known(one))
     }
 
     /// The object that holds the message's file, if the message is a stub.

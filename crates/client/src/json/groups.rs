@@ -52,7 +52,7 @@ pub struct GroupMessage {
 
 impl GroupMessage {
     /// It has no body yet.
-    pub fn of(api::Group { members, class, lifetime, key, bookings, name, is_errand }: api::Group) -> Self {
+    pub fn of(api::Group { members, class, lifetime, key, bookings, name, is_errand, .. }: api::Group) -> Self {
         let first_try = !bookings.is_empty() && bookings.iter().all(Booking::is_first_try);
         let (lifetime_s, (text, base64, bytes, sha256)) = (Seconds(lifetime), Default::default());
         Self { to: members, class, lifetime_s, key, is_errand, bookings, first_try, name, text, base64, bytes, sha256 }
@@ -75,7 +75,7 @@ impl GroupMessage {
     fn into_group(self) -> Result<api::Group, String> {
         let Self { to, class, lifetime_s, key, bookings, first_try, name, is_errand, .. } = self;
         check_key(key.as_deref())?;
-        let mut group = api::Group { members: to, class, lifetime: lifetime_s.0, key, bookings, name, is_errand };
+        let mut group = api::Group { key, bookings, name, is_errand, ..api::Group::new(to, class, lifetime_s.0) };
         group.set_first_try(first_try);
         Ok(group)
     }

@@ -1,4 +1,5 @@
-//! A task that waits for a file runs only after it, within its lifetime, at most once, and never if it was called off.
+//! A task that an earlier release held for a file runs only after it, within its lifetime, at most once, and never if it
+//! was called off.
 
 use std::time::Duration;
 
@@ -29,7 +30,8 @@ impl Rollout {
         mesh.run_for(30.0);
         let file = mesh.send(1, 2, Class::Bulk, b"image", DAY_S as f64).unwrap();
         let mut rollout = Self { mesh, file, lifetime: Duration::from_secs(lifetime_s), ends_ms: None };
-        assert_eq!(rollout.run_for(5), Stage::Waits);
+        assert_eq!(rollout.tell(Stage::Waits), Stage::Waits);
+        rollout.mesh.run_for(5.0);
         rollout
     }
 
@@ -127,10 +129,10 @@ fn it_is_sent_although_its_issuer_has_lost_all_trace_of_the_file() {
         mesh.act(1, [Kill, loss, Start]);
         let mut rollout = Rollout { mesh, file, lifetime: Duration::from_secs(DAY_S), ends_ms: None };
         if !is_read_first {
-            assert_eq!(rollout.run_for(600), Stage::Waits);
+            rollout.run_for(600);
             rollout.mesh.act(2, [StartApplication]);
         }
-        rollout.run_for(if is_read_first { 30 } else { 630 });
+        rollout.run_for(30);
         assert_eq!(rollout.runs(), 1, "{loss:?} {is_read_first}");
     }
 }
@@ -177,39 +179,31 @@ fn a_cancelled_one_is_expired_only_once_no_restore_can_make_it_run() {
 }
 
 #[test]
-fn the_end_of_its_lifetime_does_as_well_as_the_members_answer() {
-    let mut rollout = Rollout::new(100);
-    assert_eq!(rollout.tell(Stage::Stopped), Stage::Stopped);
-    rollout.mesh.act(1, [Kill, Start]);
-    assert_eq!(rollout.run_for(120), Stage::Expired);
+fn the_end_of_its_lifetime_does_as_well_as_the_members_answer_if_it_never_had_a_file() {
+    let mut mesh = Harness::new(&[Post, Sensor]);
+    let (members, lifetime) = ([(NodeId(2), HeldFor { file: None, stage: Stage::Stopped })], Duration::from_secs(100));
+    let hold =
+        Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, ends_ms: None, members: members.into() };
+    for stage in [Stage::Stopped, Stage::Expired] {
+        let reply = mesh.call(1, Request::Hold(Box::new(hold.clone())));
+        assert!(matches!(&reply, Reply::Held { members, .. } if members[&NodeId(2)] == stage), "{reply:?}");
+        mesh.act(1, [Kill, Start]);
+        mesh.run_for(120.0);
+    }
 }
 
 #[test]
-fn it_runs_once_after_its_file_and_later_tasks_pass_it() {
+fn it_is_sent_at_once_and_later_tasks_wait_behind_it() {
     let mut rollout = Rollout::new(DAY_S);
-    let later = rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
+    rollout.mesh.act(1, [Kill, Start]);
+    let task = rollout.run_for(5).task().unwrap();
+    let later = rollout.mesh.send(1, 2, Class::Task, b"rollback", 3600.0).unwrap();
     for _ in 0..10 {
         rollout.mesh.act(1, [Kill, Start]);
-        assert_eq!(rollout.run_for(5), Stage::Waits);
+        assert_eq!(rollout.run_for(5).task(), Some(task));
     }
-    let task = rollout.meet().task().unwrap();
-    rollout.mesh.act(1, [Kill, Start]);
-    assert_eq!(rollout.run_for(60).task(), Some(task));
-    let delivered = rollout.mesh.delivered(2);
-    assert!(delivered[..2].contains(&later) && delivered[2..] == [task], "{delivered:?}");
-}
-
-#[test]
-fn cancelling_a_file_stops_its_task_although_the_member_has_that_file() {
-    let mut rollout = Rollout::new(DAY_S);
-    rollout.mesh.act(2, [StopApplication]);
     rollout.meet();
-    rollout.mesh.cut(1, 2);
-    rollout.mesh.act(2, [StartApplication]);
-    rollout.run_for(30);
-    rollout.mesh.call(1, Request::Cancel(rollout.file));
-    assert_eq!(rollout.meet(), Stage::Expired);
-    assert_eq!((rollout.mesh.outcomes(rollout.file), rollout.runs()), (vec![Outcome::Delivered], 0));
+    assert_eq!(rollout.mesh.delivered(2), [rollout.file, task, later]);
 }
 
 #[test]
@@ -235,7 +229,7 @@ fn so_it_does_if_the_disk_is_restored_too() {
 fn a_fast_clock_does_not_end_it() {
     let mut rollout = Rollout::new(DAY_S);
     rollout.mesh.act(1, [Kill, SetClock { offset_s: 2.0 * DAY_S as f64 }, Start]);
-    assert_eq!(rollout.run_for(10), Stage::Waits);
+    rollout.run_for(10);
     rollout.meet();
     assert_eq!(rollout.runs(), 1);
 }
@@ -349,7 +343,7 @@ fn so_does_one_that_has_another_task_from_before_the_restart() {
     assert_eq!(runs_after_a_restart_and_a_lost_disk(rollout), 1);
 }
 
-/// An open bug.
+/// The changelog lists this among what earlier releases leave behind.
 #[test]
 #[should_panic(expected = "a record knows no errands")]
 fn so_does_one_that_has_tasks_from_four_starts() {
@@ -357,7 +351,7 @@ fn so_does_one_that_has_tasks_from_four_starts() {
     for _ in 0..4 {
         rollout.mesh.act(1, [Kill, Start]);
         rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
-        rollout.run_for(30);
+        rollout.mesh.run_for(30.0);
     }
     assert_eq!(runs_after_a_restart_and_a_lost_disk(rollout), 1, "a record knows no errands");
 }
@@ -366,7 +360,7 @@ fn so_does_one_that_has_tasks_from_four_starts() {
 fn the_issuers_word_on_the_other_tasks_of_a_start_clears_no_repeat() {
     let mut rollout = Rollout::new(DAY_S);
     rollout.mesh.send(1, 2, Class::Task, b"evacuate", 3600.0).unwrap();
-    rollout.run_for(5);
+    rollout.mesh.run_for(5.0);
     rollout.mesh.act(1, [Snapshot(0)]);
     rollout.meet();
     rollout.lose_disk_but_not_record();
@@ -462,7 +456,7 @@ fn one_that_only_wall_clocks_call_over_holds_up_a_later_one_until_it_is_cancelle
         members,
     };
     rollout.mesh.call(1, Request::Hold(Box::new(hold)));
-    assert_eq!((rollout.run_for(600), rollout.runs()), (Stage::Due, 0));
+    assert_eq!((rollout.run_for(600), rollout.runs()), (Stage::Waits, 0));
     rollout.tell(Stage::Stopped);
     assert_eq!((rollout.run_for(30), rollout.runs()), (Stage::Expired, 1));
 }

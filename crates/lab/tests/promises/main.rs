@@ -69,6 +69,7 @@ mod tasks;
 mod traces;
 mod two_cells;
 mod unused_bookings;
+mod waiting_tasks;
 
 use std::time::Duration;
 

@@ -113,10 +113,8 @@ impl Core {
                 self.source().hear_called_off(sender, errand, task, is_sure);
                 true
             }
-            Ok(Control::HasFile { errand }) => {
-                self.source().hear_has_file(sender, errand);
-                true
-            }
+            // Only the release before an upgrade can have asked.
+            Ok(Control::HasFile { .. }) => true,
             Ok(Control::NameTasks { flow, pieces }) if between(&flow, sender, self.common.me) => {
                 self.destination().name_tasks(flow, &pieces).is_ok()
             }

@@ -57,7 +57,9 @@ impl Core {
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
                 // One that may be stale is withheld for its own age, and not for another task.
                 let is_behind = |task: &&Held| id.class == Class::Task && task.is_in_time(id.class, &self.common.clock);
-                tasks_behind_a_gap += flow.whole_messages(&waiting).filter(is_behind).count() as u64;
+                let behind =
+                    flow.whole_messages(&waiting).filter(is_behind).skip(flow.destination.awaits_a_file().into());
+                tasks_behind_a_gap += behind.count() as u64;
                 continue;
             }
             if id.source == self.common.me && id.class != Class::Control && flow.port().is_none() {

@@ -7,7 +7,7 @@ use embermesh_wire::control::Control;
 use super::Core;
 use crate::flight_plan;
 use crate::log::Shown;
-use crate::outbox::{groups, holding, starts};
+use crate::outbox::{groups, holding};
 
 impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -21,7 +21,6 @@ impl Core {
             Request::ListHolds => at_once(holding::list(&self.source())),
             Request::ReleaseHeld => Ok(holding::release(&mut self.source(), id)),
             Request::RecallKeys(keys) => at_once(Reply::Keyed(self.source().accepted_under(&keys))),
-            Request::RecallStarts(asked) => Ok(starts::recall(&mut self.source(), id, asked)),
             Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {

@@ -17,11 +17,17 @@ pub struct DestinationPart {
     pub(super) unchecked: Ranges,
     /// The last sweep had to leave expired entries, because the inbox had not been read.
     pub(super) has_lapsed_entries: bool,
+    /// The first task that has no entry waits for its file, and for no other task.
+    pub(super) awaits_a_file: bool,
 }
 
 impl DestinationPart {
     pub fn in_doubt(&self) -> &Ranges {
         &self.in_doubt
+    }
+
+    pub fn awaits_a_file(&self) -> bool {
+        self.awaits_a_file
     }
 
     pub fn passing(&self) -> &Ranges {

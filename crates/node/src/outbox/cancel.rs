@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{MAX_LIFETIME, Refusal, Stage, Warning};
+use embermesh_api::{MAX_LIFETIME, Refusal, Warning};
 use embermesh_bundle::{Class, FlowId, MAX_SEQ, MessageId, Ranges};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_vault::{NoRoom, Origin};
@@ -15,16 +15,7 @@ use super::fate::{AWAITED_BYTES, Awaited, Told};
 use crate::flow::{Held, Proof};
 
 impl Source<'_> {
-    /// It also stops the tasks that wait for a file, even if that turns out to have been delivered.
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        self.cancel_message(id).map(|()| self.stop_tasks_after(id))
-    }
-
-    fn stop_tasks_after(&mut self, file: MessageId) {
-        self.outbox.holds.follow_file(file, Stage::Stopped, self.io.clock, self.io.vault);
-    }
-
-    fn cancel_message(&mut self, id: MessageId) -> Result<(), Refusal> {
         if !self.io.is_reported(id.flow) {
             return Err(Refusal::UnknownMessage);
         }
@@ -70,9 +61,6 @@ impl Source<'_> {
     /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
     /// Nor does it settle a doubt, which the exact age in a question may clear.
     pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> Result<(), NoRoom> {
-        if id.class == Class::Bulk {
-            self.outbox.holds.follow_receipts(id, &tally.delivered, self.io.clock, self.io.vault);
-        }
         let ended = tally.expired.without(&tally.known_to_source());
         if !self.io.is_reported(id) || (ended.is_empty() && tally.in_doubt.is_empty()) {
             return self.reporter().conclude(id, tally);
@@ -115,7 +103,6 @@ impl Source<'_> {
     pub fn resume_cancellation(&mut self, flow: FlowId, spans: &[Span], cancelled: Stamp) {
         for (span, pieces) in spans.iter().flat_map(|span| span.each_message().map(move |pieces| (span, pieces))) {
             let id = MessageId { flow, seq: pieces.start };
-            self.stop_tasks_after(id);
             if self.outbox.fates.is_given_up(id) {
                 continue;
             }

@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embermesh_api::{
-    Accepted, Booking, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, Refusal, Reply, RequestId,
-    is_file_name,
+    Accepted, AwaitedFile, Booking, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, MAX_LIFETIME,
+    Refusal, Reply, RequestId, is_file_name,
 };
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges};
 use embermesh_store::SUMMARY_LINE_BYTES;
-use embermesh_wire::name_extension;
-use embermesh_wire::piece::Extension;
+use embermesh_wire::piece::{Extension, SKIP_MARGIN_MS};
+use embermesh_wire::{AfterFile, name_extension};
 
 use super::accept::{check_lifetime, stored_bytes};
+use super::holds::seconds;
 use super::identity::refill::Repeat;
 use super::identity::{IdSource, Identity};
 use super::object::{self, Keying, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
 use super::{Draft, Source};
+use crate::flow::Held;
 use crate::keys::{MOST_KEY_BYTES, digest};
 use crate::objects::is_whole;
 
@@ -61,17 +63,29 @@ pub fn book(
 
 pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8]) -> Result<Option<Reply>, Refusal> {
     let mut written = Vec::new();
-    let results = accept_all(source, group, body, &BTreeMap::new(), &mut written)
+    let mark = |(&member, &file): (_, &AwaitedFile)| (member, AfterFile::new(file.id).extensions(wait_s(source, file)));
+    let marks = group.after.iter().map(mark).collect();
+    let results = accept_all(source, group, body, &marks, &mut written)
         .map_err(|refusal| group.envelopes().iter().fold(refusal, |refusal, one| source.refusal_of(one, refusal)))?;
     Ok(source.confirm(request, results, written))
 }
 
-/// Returns a result for each member, whose head gets its one of `extras`. The caller must confirm what is `written`.
+/// For how long a `file` may still reach its member. One that this disk has lost may be on its way for any time.
+pub(super) fn wait_s(source: &Source, AwaitedFile { id, has_ended }: AwaitedFile) -> u32 {
+    let left_ms = |held: &Held| u64::from(held.lifetime_ms).saturating_sub(source.io.clock.age(held.stamp).least);
+    match source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)) {
+        _ if has_ended => 0,
+        Some(held) => seconds(left_ms(held) + SKIP_MARGIN_MS),
+        None => MAX_LIFETIME.as_secs() as u32,
+    }
+}
+
+/// Returns a result for each member, whose head gets its own of `extras`. The caller must confirm what is `written`.
 pub(super) fn accept_all(
     source: &mut Source,
     group: &Group,
     body: &[u8],
-    extras: &BTreeMap<NodeId, Extension>,
+    extras: &BTreeMap<NodeId, Vec<Extension>>,
     written: &mut Vec<(FlowId, Ranges)>,
 ) -> Result<Vec<Result<Accepted, Refusal>>, Refusal> {
     check(source, group, body.len() as u64)?;
@@ -114,7 +128,7 @@ fn write_portions(
     group: &Group,
     envelopes: &[Envelope],
     (body, fingerprint): (&[u8], Fingerprint),
-    extras: &BTreeMap<NodeId, Extension>,
+    extras: &BTreeMap<NodeId, Vec<Extension>>,
     portions: &mut Vec<Portion>,
 ) -> Result<(), Refusal> {
     let lens = carried_lens(source, group, body.len() as u64);
@@ -148,7 +162,7 @@ fn write_portions(
         let is_shared = group.class == Class::Task && group.members.len() > 1;
         let mut extensions = Vec::from_iter(is_shared.then(Extension::of_group));
         extensions.extend(errand.map(Extension::naming_key));
-        extensions.extend(extras.get(&to).cloned());
+        extensions.extend(extras.get(&to).into_iter().flatten().cloned());
         portions.push(match identity {
             Identity::Repeat(id) => {
                 extensions.extend(group.name.as_deref().map(name_extension));

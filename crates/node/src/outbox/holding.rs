@@ -1,17 +1,17 @@
-//! Taking a task that is to wait for a file, and sending it to the members that are due for it.
+//! Making ordinary tasks of those that an [earlier release held back](super::holds).
 //!
 //! The node sends only when its post says so. The post's folder may know of a cancellation that a restored disk has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_api::{Accepted, Group, HeldFor, Hold, Refusal, Reply, RequestId, Stage};
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
+use embermesh_api::{Accepted, AwaitedFile, Group, HeldFor, Hold, Refusal, Reply, RequestId, Stage};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 use embermesh_clock::Age;
 use embermesh_wire::control::{CallOff, Control};
 
 use super::Source;
-use super::groups::accept_all;
+use super::groups::{accept_all, wait_s};
 use super::holds::{HoldNote, MemberNote, seconds};
 use crate::flow::every_epoch_of;
 use crate::keys::{Digest, digest};
@@ -90,42 +90,22 @@ fn save_task(source: &mut Source, hold: Digest, told: &Hold) -> Result<(), Refus
     Ok(())
 }
 
-/// Sends what is due, the oldest order first. A member that must wait for one order waits for the later ones too.
+/// Sends what it can, the oldest order first. A member that must wait for one order waits for the later ones too.
 pub fn release(source: &mut Source, request: RequestId) -> Option<Reply> {
     let mut oldest_first: Vec<_> = source.outbox.holds.tasks().map(|(hold, task)| (task.stamp.at, hold)).collect();
     oldest_first.sort_unstable();
     let (mut put_off, mut results, mut written) = (BTreeSet::new(), Vec::new(), Vec::new());
-    let mut questions = Vec::new();
     for (_, hold) in oldest_first {
         source.outbox.holds.stop_if_over(hold, source.io.clock, source.io.vault);
         call_off(source, hold);
-        if source.outbox.holds.poll_questions(hold, source.io.now()) {
-            questions.extend(lost_files(source, hold).map(|file| (hold, file)));
-        }
         let due = |source: &Source| -> BTreeSet<_> {
             let members = source.outbox.holds.members(hold);
-            members.filter(|note| note.stage == Stage::Due).map(|note| note.member).collect()
+            members.filter(|note| note.stage.is_open() && note.file.is_some()).map(|note| note.member).collect()
         };
         results.extend(send(source, hold, &due(source) - &put_off, &mut written).into_iter().map(Ok));
         put_off.extend(due(source));
     }
-    for (hold, file) in questions {
-        let (to, question) = (file.flow.destination, Control::CallOff(CallOff::about_file(hold, file)));
-        // One that finds no room is asked in the next round.
-        _ = source.admit_lasting_control(to, 0).and_then(|()| source.send_control(to, &question));
-    }
     source.confirm(request, results, written)
-}
-
-/// The awaited files that this disk has lost, and so would never report. A member that has yet to sign for an earlier
-/// question is left out.
-fn lost_files(source: &Source, hold: Digest) -> impl Iterator<Item = MessageId> {
-    let (io, waiting) = (&source.io, source.outbox.holds.members(hold).filter(|note| note.stage == Stage::Waits));
-    waiting.filter_map(|note| note.file).filter(move |file| {
-        let controls = FlowId { class: Class::Control, epoch: io.epoch, ..file.flow };
-        io.flows.get(&file.flow).is_none_or(|flow| flow.get(file.seq).is_none())
-            && io.flows.get(&controls).is_none_or(|flow| flow.held().is_empty())
-    })
 }
 
 /// Those for which there is no room are told later.
@@ -169,7 +149,7 @@ fn is_revoked(source: &Source, member: NodeId) -> bool {
     source.io.keyring.check_device(member) == Err(Refusal::RevokedNode)
 }
 
-/// Each task goes into one commit with the note that it was sent. Those that are refused for now stay due.
+/// Each task goes into one commit with the note that it was sent. Those that are refused for now stay held.
 fn send(
     source: &mut Source,
     hold: Digest,
@@ -181,15 +161,15 @@ fn send(
     let (holds, clock) = (&source.outbox.holds, source.io.clock);
     let task = holds.task(hold).filter(|task| !members.is_empty() && task.left_ms(clock) >= LEAST_LIFETIME_MS);
     let Some(task) = task.cloned() else { return Vec::new() };
-    let resumed = holds.members(hold).filter(|note| note.file.is_some_and(|file| !task.is_first_hand(file, clock)));
-    let resumed = BTreeSet::from_iter(resumed.map(|note| note.member));
     // Only a disk that has had the task from its order on, and lost nothing of it, knows which ids it did not have.
     let knows_all = task.earlier_s.is_none() && !source.has_had_damage();
     let mark = |&member: &NodeId| {
-        let mut mark = task.mark(holds.member(hold, member)?.file?, clock);
+        let note = holds.member(hold, member)?;
+        let file = AwaitedFile { id: note.file?, has_ended: note.stage == Stage::Due };
+        let mut mark = task.mark(file.id, clock);
         let others = source.outbox.devices.ends_of(member).filter(|&(start, _)| start != source.io.epoch);
-        mark.others.extend(others.filter(|_| knows_all && mark.held_s.is_some()));
-        Some((member, mark.extension()))
+        mark.others.extend(others.filter(|_| knows_all));
+        Some((member, mark.extensions(wait_s(source, file))))
     };
     let marks: BTreeMap<_, _> = members.iter().filter_map(mark).collect();
     let advance = |source: &mut Source, member, stage| {
@@ -201,10 +181,7 @@ fn send(
         match accept_all(source, &group, &task.body, &marks, written) {
             Ok(results) => {
                 let sent: Vec<Accepted> = results.into_iter().flatten().collect();
-                let stage = |id: MessageId| {
-                    if resumed.contains(&id.flow.destination) { Stage::Resumed(id) } else { Stage::Sent(id) }
-                };
-                sent.iter().for_each(|one| advance(source, one.id.flow.destination, stage(one.id)));
+                sent.iter().for_each(|one| advance(source, one.id.flow.destination, Stage::Resumed(one.id)));
                 return sent;
             }
             Err(Refusal::MembersRefused { nodes, .. }) => {

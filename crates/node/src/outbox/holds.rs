@@ -1,13 +1,12 @@
-//! The tasks that wait for files, as the disk has them.
+//! The tasks that releases 0.5.0 and 0.6.0 held back until their files had arrived, as the disk has them.
 //!
-//! Such a task has no id until it is sent, since an id is a place in its device's order and later tasks must pass it.
-//! No neighbour has a copy either, since one that came back could have it sent again.
+//! Such a task has no id until it is [sent](super::holding), and so no booking and no second copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_api::{HeldFor, Outcome, Report, Stage};
-use embermesh_bundle::{Backoff, Class, FlowId, Instant, MessageId, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, wire_struct};
 use embermesh_clock::{Clock, Stamp};
 use embermesh_vault::{Note, NoteSlot, Permit, Ticket, Vault};
 use embermesh_wire::AfterFile;
@@ -17,8 +16,6 @@ use crate::keys::{Digest, digest};
 
 /// For this long after its lifetime, a task's fate can still be told to a post whose folder is an old copy.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
-/// How often members are asked about a file that this disk has lost.
-const QUESTIONS: Backoff = Backoff { first: Duration::from_secs(20), longest: Duration::from_secs(600) };
 /// A member's answer to a call-off sets out before its receipt, but may take another way.
 const ANSWER_AWAITED: Duration = Duration::from_secs(20);
 
@@ -45,12 +42,6 @@ impl Note for HoldNote {
 }
 
 impl HoldNote {
-    /// Whether this start took both the file and the order, so that no start which the disk has lost can have sent the task.
-    pub fn is_first_hand(&self, file: MessageId, clock: &Clock) -> bool {
-        let is_file_as_new = clock.place(file.flow.epoch, 0).is_some_and(|start| start.at >= clock.start_stamp().at);
-        self.earlier_s.is_none() && self.is_of_this_start(clock) && is_file_as_new
-    }
-
     pub fn is_of_this_start(&self, clock: &Clock) -> bool {
         self.stamp.at >= clock.start_stamp().at
     }
@@ -82,11 +73,7 @@ impl HoldNote {
     /// What a member needs to judge whether it has the file, and whether a disk that it has lost can have had the task.
     pub fn mark(&self, file: MessageId, clock: &Clock) -> AfterFile {
         let held_s = seconds(self.most_ms(clock)).saturating_add(self.earlier_s.unwrap_or(0));
-        AfterFile {
-            file: (file.flow.epoch, file.seq),
-            held_s: (!self.is_first_hand(file, clock)).then_some(held_s),
-            others: Vec::new(),
-        }
+        AfterFile { held_s: Some(held_s), ..AfterFile::new(file) }
     }
 
     pub fn is_overdue(&self, clock: &Clock) -> bool {
@@ -127,6 +114,15 @@ impl Note for MemberNote {
     const TAG: u8 = 142;
 }
 
+/// Release 0.6.0 noted which starts it had named to its post. It is erased when it is found.
+#[derive(Clone, Debug)]
+pub struct ToldStartsNote(Vec<Epoch>);
+wire_struct!(ToldStartsNote { 0 });
+
+impl Note for ToldStartsNote {
+    const TAG: u8 = 145;
+}
+
 #[derive(Default)]
 pub struct HeldTasks {
     tasks: BTreeMap<Digest, (HoldNote, NoteSlot)>,
@@ -134,8 +130,6 @@ pub struct HeldTasks {
     /// Those of which the post may not know the latest.
     pub with_news: BTreeSet<Digest>,
     written: Option<Ticket>,
-    /// How often the members have been asked about their file, and when they next may be.
-    asked: BTreeMap<Digest, (u8, Instant)>,
     /// Since when no answer to a call-off has been expected of each member.
     silent: BTreeMap<Digest, BTreeMap<NodeId, Instant>>,
 }
@@ -195,7 +189,7 @@ impl HeldTasks {
         let mut note = self.member(hold, member).unwrap_or(new);
         note.file = note.file.or(news.file);
         if news.stage == Stage::Stopped && note.stage.is_open() {
-            note.was_never_sent = note.file.is_none_or(|file| task.is_first_hand(file, clock));
+            note.was_never_sent = note.file.is_none();
             // A restored disk would not know of a cancellation, so that is final only once the member knows.
             note.is_untold = !note.was_never_sent || task.over_for_ms(clock).is_none();
             note.stage = if note.is_untold { Stage::Stopped } else { Stage::Expired };
@@ -205,49 +199,14 @@ impl HeldTasks {
         self.save_member(note, vault);
     }
 
-    /// Moves on every task that waits for `file`.
-    pub fn follow_file(&mut self, file: MessageId, stage: Stage, clock: &Clock, vault: &mut Vault) {
-        for note in self.notes_of(file.flow.destination, |note| note.file == Some(file)) {
-            self.advance(note.hold, note.member, HeldFor { file: note.file, stage }, clock, vault);
+    /// A task that has expired on its way may have been sent before, by a start that is lost.
+    pub fn follow_report(&mut self, report: &Report, vault: &mut Vault) {
+        let notes = self.tasks.keys().filter_map(|&hold| self.member(hold, report.id.flow.destination));
+        let has_expired =
+            |note: &MemberNote| note.stage == Stage::Resumed(report.id) && report.outcome == Outcome::Expired;
+        for note in Vec::from_iter(notes.filter(has_expired)) {
+            self.save_member(MemberNote { is_untold: true, ..note }, vault);
         }
-    }
-
-    pub fn follow_report(&mut self, &Report { id, ref outcome, .. }: &Report, clock: &Clock, vault: &mut Vault) {
-        match (id.flow.class, outcome) {
-            (Class::Bulk, Outcome::Delivered) => self.follow_file(id, Stage::Due, clock, vault),
-            (Class::Bulk, Outcome::Expired) => self.follow_file(id, Stage::Expired, clock, vault),
-            (Class::Task, Outcome::Expired) => {
-                for note in self.notes_of(id.flow.destination, |note| note.stage == Stage::Resumed(id)) {
-                    self.save_member(MemberNote { is_untold: true, ..note }, vault);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// A file that this disk has lost gets no report, but its receipt may still come.
-    pub fn follow_receipts(&mut self, flow: FlowId, delivered: &Ranges, clock: &Clock, vault: &mut Vault) {
-        let is_delivered =
-            |note: &MemberNote| note.file.is_some_and(|file| file.flow == flow && delivered.contains(file.seq));
-        for note in self.notes_of(flow.destination, is_delivered) {
-            self.hear_has_file(note.hold, note.member, clock, vault);
-        }
-    }
-
-    pub fn hear_has_file(&mut self, hold: Digest, member: NodeId, clock: &Clock, vault: &mut Vault) {
-        if self.member(hold, member).is_some_and(|note| note.file.is_some()) {
-            self.advance(hold, member, HeldFor { file: None, stage: Stage::Due }, clock, vault);
-        }
-    }
-
-    /// Whether it is time for another round of questions about lost files.
-    pub fn poll_questions(&mut self, hold: Digest, now: Instant) -> bool {
-        let (rounds, due_at) = self.asked.entry(hold).or_insert((0, now));
-        let is_due = *due_at <= now;
-        if is_due {
-            (*rounds, *due_at) = (rounds.saturating_add(1), now + QUESTIONS.wait(*rounds));
-        }
-        is_due
     }
 
     /// The member has had no task on the errand but this one, if it `is_sure`.
@@ -302,14 +261,9 @@ impl HeldTasks {
         for hold in Vec::from_iter(self.tasks().filter(is_old).map(|(hold, _)| hold)) {
             self.tasks.remove(&hold).into_iter().for_each(|(_, slot)| vault.erase(slot));
             self.with_news.remove(&hold);
-            self.asked.remove(&hold);
             self.silent.remove(&hold);
         }
         let left_over = self.members.extract_if(.., |(hold, _), _| !self.tasks.contains_key(hold));
         left_over.for_each(|(_, (_, slot))| vault.erase(slot));
-    }
-
-    fn notes_of(&self, member: NodeId, fits: impl Fn(&MemberNote) -> bool) -> Vec<MemberNote> {
-        self.tasks.keys().filter_map(|&hold| self.member(hold, member)).filter(fits).collect()
     }
 }

@@ -40,7 +40,6 @@ mod safekeeping;
 mod secrecy;
 mod source;
 mod spans;
-pub mod starts;
 #[cfg(test)]
 mod tests;
 mod underway;
@@ -108,7 +107,6 @@ pub struct Outbox {
     lineage: Lineage,
     devices: Devices,
     holds: HeldTasks,
-    told_starts: starts::ToldStarts,
     holdups: Holdups,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
@@ -142,7 +140,6 @@ impl Outbox {
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
             holds: HeldTasks::default(),
-            told_starts: starts::ToldStarts::default(),
             holdups: Holdups::default(),
             refused_until: BTreeMap::new(),
             listed_in_batch: None,

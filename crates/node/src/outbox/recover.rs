@@ -8,13 +8,12 @@ use super::Outbox;
 use super::devices::Tasked;
 use super::fate::{Awaited, AwaitedOnErrand};
 use super::fates::{DoubtedNote, Ended, Fold, Unsent, WarnedNote};
-use super::holds::{HoldNote, MemberNote};
+use super::holds::{HoldNote, MemberNote, ToldStartsNote};
 use super::holdups::HeldUpNote;
 use super::identity::refill::DamagedNote;
 use super::lineage::{LineageNote, UnbrokenNote};
 use super::reports::{OutdatedNote, PackedReportsNote, ReportMarksNote, ReportsNote, UnreadSinceNote};
 use super::retries::Guessed;
-use super::starts::ToldStartsNote;
 use super::unused::Unused;
 use crate::io::Io;
 use crate::keys::KeyBatch;
@@ -65,7 +64,7 @@ impl Outbox {
             OutboxNote::Tasked(tasked) => self.devices.recover(tasked, slot, io.vault),
             OutboxNote::Hold(note) => self.holds.recover_task(note, slot, io.vault),
             OutboxNote::HeldMember(note) => self.holds.recover_member(note, slot, io.vault),
-            OutboxNote::ToldStarts(note) => self.told_starts.recover(note, slot, io.vault),
+            OutboxNote::ToldStarts(_) => io.vault.erase(slot),
             OutboxNote::HeldUp(HeldUpNote { device, holdup }) => self.holdups.recover_holdup(device, holdup, slot, io),
             OutboxNote::Keys(batch) => self.keys.recover(&batch, slot),
             OutboxNote::Awaited(awaited) => {

@@ -34,7 +34,7 @@ pub struct Reporter<'a> {
 impl Reporter<'_> {
     /// Appends at most [`PER_BATCH`] reports. It alone decides which may be made.
     pub fn report(&mut self, mut reports: Vec<Report>) -> Result<(), NoRoom> {
-        reports.iter().for_each(|report| self.holds.follow_report(report, self.io.clock, self.io.vault));
+        reports.iter().for_each(|report| self.holds.follow_report(report, self.io.vault));
         reports.retain(|one| one.outcome == Outcome::Delivered || self.reports.tell_expiry_of(one.id.flow.class));
         reports.retain(|one| !(self.fates.ended.rules_out(one) || self.is_unused(one.id)));
         if !reports.is_empty() {

@@ -130,10 +130,6 @@ impl<'a> Source<'a> {
         self.outbox.holds.hear_answer(hold, member, task, is_sure, self.io.vault);
     }
 
-    pub fn hear_has_file(&mut self, member: NodeId, hold: Digest) {
-        self.outbox.holds.hear_has_file(hold, member, self.io.clock, self.io.vault);
-    }
-
     pub fn unname(&mut self, flow: FlowId, pieces: &Ranges) {
         self.outbox.holdups.unname(flow, pieces, &self.outbox.fates, &self.io);
     }

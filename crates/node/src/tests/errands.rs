@@ -144,12 +144,12 @@ fn so_does_one_whose_shorter_lifetime_ends_on_its_way_or_before_it_has_left() {
     }
 }
 
-/// Tells node 1 of a task for node 2, and lets it send what is due.
+/// Tells node 1 of a task for node 2, and lets it act on that unless the task is to stay held.
 fn hold(mesh: &mut Mesh, file: MessageId, stage: Stage) -> Stage {
     let (members, lifetime) = ([(NodeId(2), HeldFor { file: Some(file), stage })].into(), Duration::from_secs(3600));
     let hold = Hold { key: "go".into(), body: b"install".into(), lifetime, age: None, ends_ms: None, members };
     let Reply::Held { members, .. } = mesh.call(1, Request::Hold(Box::new(hold))) else { panic!() };
-    mesh.call(1, Request::ReleaseHeld);
+    (stage != Stage::Waits).then(|| mesh.call(1, Request::ReleaseHeld));
     mesh.run_for(60);
     members[&NodeId(2)]
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use embermesh_api::Booking;
-use embermesh_bundle::{MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{Done, Problem};
 use embermesh_daemon::http::{Failure, Json, JsonWithFile, Path, Query};
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,8 @@ pub(crate) struct CancelQuery {
 
 impl OrderView {
     fn brief(key: &str, order: &Order, picture: &Picture, now: Moment) -> Self {
-        let (counts, retired) = order.counts_in_service(&picture.tasks, picture.nodes.retired.keys().copied());
+        let (counts, retired) =
+            picture.groups.counts_in_service(order, &picture.tasks, picture.nodes.retired.keys().copied());
         Self {
             key: key.to_owned(),
             group: order.group.clone(),
@@ -134,7 +135,7 @@ impl OrderView {
             sent_s_ago: now.seconds_since(order.sent),
             body: order.body.clone(),
             file: order.file.clone(),
-            after: order.after.as_ref().map(|after| after.order.clone()),
+            after: order.awaited().cloned(),
             cancelled: order.cancelled,
             members: Vec::new(),
         }
@@ -144,28 +145,33 @@ impl OrderView {
     pub(crate) async fn current(post: &Post, key: &str) -> Result<Self, Failure> {
         let ids = |picture: &Picture| {
             let order = picture.groups.orders.get(key);
-            let awaited = order.and_then(|order| picture.groups.orders.get(&order.after.as_ref()?.order));
+            let awaited = order.and_then(|order| picture.groups.orders.get(order.awaited()?));
             open_among(picture, awaited.into_iter().chain(order).flat_map(Order::ids))
         };
         let reasons = watch::trace(post, &post.with(|picture, _| ids(picture))).await?;
-        // A member has its task only once its file is no longer open.
-        let reasons: BTreeMap<_, _> = reasons.into_iter().map(|(id, reason)| (id.flow.destination, reason)).collect();
+        // While a member's file is open, that is what its task waits for.
+        let (files, tasks): (Vec<_>, _) = reasons.into_iter().partition(|(id, _)| id.flow.class == Class::Bulk);
+        let reasons: BTreeMap<_, _> =
+            tasks.into_iter().chain(files).map(|(id, why)| (id.flow.destination, why)).collect();
         post.with(|picture, now| {
             let order = picture.groups.orders.get(key).ok_or_else(|| unknown("order", key))?;
-            let members = order.members.iter().zip(order.states(&picture.tasks)).map(|((node, answer), state)| {
-                let (id, refusal) = (answer.clone().and_then(Result::ok), answer.clone().and_then(Result::err));
-                let file = picture.groups.file_for(order, *node, &picture.tasks).filter(|_| id.is_none());
-                let blocker =
-                    picture.groups.blocker_of(order, *node, &picture.tasks).filter(|_| state == TaskState::Held);
-                let behind =
-                    blocker.map(|key| format!("it waits until the earlier order {key} is sent, ends or is cancelled"));
-                let why = refusal.as_ref().map(ToString::to_string).or(behind);
-                let why = why.or_else(|| why_missing(state, file, reasons.get(node)));
-                let known = picture.nodes.get(*node);
-                let name = known.and_then(|known| known.name).map(str::to_owned);
-                let heard_s_ago = known.and_then(|known| known.alive).map(|at| now.seconds_since(at));
-                MemberView { node: node.0, state, id, refused: refusal.map(Problem::from), why, name, heard_s_ago }
-            });
+            let members = order.members.iter().zip(picture.groups.states(order, &picture.tasks)).map(
+                |((node, answer), state)| {
+                    let (id, refusal) = (answer.clone().and_then(Result::ok), answer.clone().and_then(Result::err));
+                    let file = picture.groups.file_for(order, *node, &picture.tasks);
+                    let blocker =
+                        (state < TaskState::Overdue).then(|| picture.groups.blocker_of(order, *node, &picture.tasks));
+                    let behind = blocker.flatten().map(|key| {
+                        format!("it waits until the earlier order {key} has its file, ends or is cancelled")
+                    });
+                    let why = refusal.as_ref().map(ToString::to_string).or(behind);
+                    let why = why.or_else(|| why_missing(state, file, reasons.get(node)));
+                    let known = picture.nodes.get(*node);
+                    let name = known.and_then(|known| known.name).map(str::to_owned);
+                    let heard_s_ago = known.and_then(|known| known.alive).map(|at| now.seconds_since(at));
+                    MemberView { node: node.0, state, id, refused: refusal.map(Problem::from), why, name, heard_s_ago }
+                },
+            );
             let members =
                 members.filter(|it| it.state.has_it() || !picture.nodes.retired.contains_key(&NodeId(it.node)));
             Ok(Self { members: members.collect(), ..Self::brief(key, order, picture, now) })
@@ -173,7 +179,7 @@ impl OrderView {
     }
 }
 
-/// `file` is the state of the file that an unsent task is to follow. `waits_for` is the node's word on whichever is open.
+/// `file` is the state of the file that a task is to follow. `waits_for` is the node's word on whichever is open.
 fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&String>) -> Option<String> {
     let why = match (state, file, waits_for) {
         // A file that is still on its way has ended no task.
@@ -192,7 +198,6 @@ fn why_missing(state: TaskState, file: Option<TaskState>, waits_for: Option<&Str
         (TaskState::InDoubt, ..) => {
             "the member may have had it before it lost its disk, or before this post was restored"
         }
-        (TaskState::Unknown, Some(_), _) => "the post cannot tell whether it has sent it, and so does not send it now",
         (TaskState::Unknown, ..) => "the post did not see what became of it",
         (TaskState::Expired, ..) => "it was cancelled, or its lifetime ended first",
         (TaskState::Refused, ..) => "the post did not accept it",

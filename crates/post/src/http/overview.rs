@@ -105,7 +105,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
     })
 }
 
-/// A task that waits for a file has no id until it is sent, and after that its order may know better than its report.
+/// A task that an earlier release held has no id until it is sent, and after that its order may know better than its report.
 fn overdue_tasks(Picture { tasks, groups, .. }: &Picture) -> u64 {
     let among = |counts: Counts| counts.range(TaskState::Overdue..=TaskState::InDoubt).map(|(_, many)| many).sum();
     let after_files = groups.orders.values().filter(|order| order.after.is_some());

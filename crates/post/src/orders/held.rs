@@ -1,8 +1,5 @@
-//! Tasks that wait for a file. The post's node stores, times and sends them. The post tells it what the folder knows, and
-//! shows what it answers.
-//!
-//! A device runs an issuer's tasks in order, so one that waited at the device would hold up every later task for as long
-//! as the file took.
+//! The tasks that release 0.5.0 or 0.6.0 held back until their files had arrived. The post's node times them, and sends
+//! them as ordinary tasks. The post tells it what the folder knows, and shows what it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +8,6 @@ use embermesh_api::{HeldFor, Hold, Refusal, Reply, Request, Stage};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 
-pub use super::recall::learn_starts;
 use super::submitting::group_key;
 use super::{Desk, recall};
 use crate::clock::Moment;
@@ -28,19 +24,15 @@ const DATE_STEP_MS: u64 = 500;
 type Holds = BTreeMap<String, bool>;
 
 pub(crate) async fn keep_releasing(post: Post) -> anyhow::Result<()> {
-    while learn_starts(&post).await.is_err() {
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
     loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let _turn = post.sending.lock().await;
         // What fails is still due next time.
-        let _ = release(&post).await;
+        let _ = (post.sending.lock().await, release(&post).await);
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
 
-/// Brings the folder and the node into accord, and then lets the node send the tasks whose files have arrived.
-pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
+/// Brings the folder and the node into accord, and then lets the node send the tasks.
+async fn release(desk: &impl Desk) -> Result<(), Failure> {
     let holds = list(desk).await?;
     let open: Vec<String> = desk.with(|picture, _| {
         let is_open = |&(key, order): &(&String, &Order)| {
@@ -71,7 +63,7 @@ pub async fn release(desk: &impl Desk) -> Result<(), Failure> {
     }
     if matches!(desk.call(Request::ReleaseHeld).await?, Reply::Submitted(sent) if !sent.is_empty()) {
         for key in &open {
-            let _ = exchange(desk, key, false, |_| false).await?;
+            let _ = exchange(desk, key, |_| false).await?;
         }
         // Otherwise a task that has run would be shown as held for a moment after a crash.
         let _ = desk.save().await;
@@ -122,14 +114,13 @@ pub(super) async fn square(
     if !desk.with(|picture, _| holds.contains_key(&group_key(key, &picture.groups.orders[key].digest))) {
         recall::check(desk, key).await?;
     }
-    exchange(desk, key, false, is_stopped).await
+    exchange(desk, key, is_stopped).await
 }
 
 /// Tells the node all that the folder knows of a held order, and takes in the answer.
-pub(super) async fn exchange(
+async fn exchange(
     desk: &impl Desk,
     key: &String,
-    is_new: bool,
     is_stopped: impl Fn(&NodeId) -> bool,
 ) -> Result<Result<(), Refusal>, Failure> {
     let hold = desk.with(|picture, now| {
@@ -146,7 +137,7 @@ pub(super) async fn exchange(
             key: group_key(key, &order.digest),
             body: after.task.0.clone(),
             lifetime: after.until.since(now),
-            age: (!is_new).then(|| now.since(order.sent)),
+            age: Some(now.since(order.sent)),
             ends_ms: after.ends_ms,
             members: accepted.map(|(member, _)| held_for(member)).collect(),
         })

@@ -1,12 +1,10 @@
 //! Squaring the orders in the post's folder with its node's disk, since either can be lost or restored without the other.
 //!
-//! A held task has no booking. If the node does not know one that the folder has, the post asks for the node's keys.
-//! They answer for a member only if its file was sent from the node's present disk.
+//! A task that an earlier release held has no booking. If the node does not know one that the folder has, the post asks
+//! for the node's keys.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use embermesh_api::{Booking, Reply, Request};
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
@@ -16,14 +14,11 @@ use super::held::now_for;
 use super::submitting::{Attempt, member_key};
 use crate::clock::Moment;
 use crate::picture::Picture;
-use crate::picture::groups::Order;
 use crate::picture::tasks::TaskState;
 use crate::watch;
 
 /// The radios are served between one batch and the next.
 const KEYS_PER_BATCH: usize = 512;
-/// These are kept even if they sent no file, since a later start may send one under their bookings.
-const MOST_STARTS: usize = 256;
 /// The shortest lifetime that a node takes.
 const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -45,50 +40,6 @@ pub(super) async fn send_lost_files(attempt: Attempt<'_, impl Desk>, bookings: &
     }
     let answers = Attempt { lifetime, ..attempt }.submit(&open, Some(bookings)).await?;
     Ok(answers.into_values().try_for_each(|answer| answer.map(drop))?)
-}
-
-/// Refuses a new task that is to follow a file whose story the post cannot tell.
-pub(super) async fn check_file(desk: &impl Desk, file: &str, members: &[NodeId]) -> Result<(), Failure> {
-    learn_starts(desk).await?;
-    let ids: Vec<_> = desk.with(|picture, _| members.iter().filter_map(|&to| file_id(picture, file, to)).collect());
-    let is_unknown = |id: &MessageId| desk.with(|picture, _| picture.tasks.state(id) == TaskState::Unknown);
-    watch::trace(desk, &Vec::from_iter(ids.iter().copied().filter(is_unknown))).await?;
-    let cause = if desk.with(|picture, _| members.iter().any(|&member| is_from_a_lost_disk(picture, file, member))) {
-        "was first sent from a disk that this post has lost, so it cannot tell who has had a task that waited for that file"
-    } else if ids.iter().any(is_unknown) {
-        "has members whose outcome this post did not see, so their task would never be sent"
-    } else {
-        return Ok(());
-    };
-    let advice = format!(
-        "the file of the order {file:?} {cause}; once they have the file, send a plain task to those that need it"
-    );
-    Err(Failure::new(StatusCode::CONFLICT, "in_doubt", advice))
-}
-
-/// Brings up to date which starts are of the node's present disk. The node knows only its latest, so each start calls this.
-pub async fn learn_starts(desk: &impl Desk) -> Result<(), Failure> {
-    let (before, of_files): (Vec<_>, BTreeSet<_>) = desk.with(|picture, _| {
-        let files = picture.groups.orders.values().filter(|order| order.file.is_some());
-        (picture.groups.starts().to_vec(), files.flat_map(Order::ids).map(|id| id.flow.epoch).collect())
-    });
-    let asked = of_files.iter().chain(before.last()).copied().collect();
-    let (known, present) = match desk.call(Request::RecallStarts(asked)).await? {
-        Reply::Starts { known, present } => (known, present),
-        other => return Err(other.into()),
-    };
-    let is_same_disk = before.last().is_some_and(|last| known.contains(last));
-    let earlier =
-        of_files.into_iter().filter(|start| known.contains(start) || (is_same_disk && before.contains(start)));
-    let latest = &before[if is_same_disk { before.len().saturating_sub(MOST_STARTS) } else { before.len() }..];
-    let earlier = earlier.filter(|start| !latest.contains(start)).chain(latest.iter().copied());
-    let starts = Vec::from_iter(earlier.filter(|&start| start != present).chain([present]));
-    if starts != before {
-        desk.with(|picture, _| picture.groups.set_starts(starts));
-        // Tasks must not wait for a failing folder, and an old list only makes the post less sure.
-        let _ = desk.save().await;
-    }
-    Ok(())
 }
 
 /// Finds out who has been sent a held task that the node does not know, and gives up those of whom nobody can tell.
@@ -144,10 +95,6 @@ fn set_aside_the_unsure(picture: &mut Picture, key: &String, now: Moment) -> Opt
         after.not_yet_expired.extract_if(.., |_, state| *state == TaskState::Overdue && after.until <= now);
     after.unsure.extend(unanswered.map(|(member, _)| member));
     Some(())
-}
-
-fn is_from_a_lost_disk(picture: &Picture, file: &str, member: NodeId) -> bool {
-    file_id(picture, file, member).is_some_and(|id| !picture.groups.starts().contains(&id.flow.epoch))
 }
 
 pub(super) fn file_id(picture: &Picture, file: &str, member: NodeId) -> Option<MessageId> {

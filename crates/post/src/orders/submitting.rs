@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_api::{Accepted, Booking, Fingerprint, Group, MAX_LIFETIME, Refusal, Reply, Request};
+use embermesh_api::{Accepted, AwaitedFile, Booking, Fingerprint, Group, MAX_LIFETIME, Refusal, Reply, Request};
 use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 
@@ -32,6 +32,8 @@ impl<D: Desk> Attempt<'_, D> {
             let find = |&to| Some((to, Ok(given.get(&to).copied().or(picture.bookings.get(&self.key_of(to), now))?)));
             members.iter().filter_map(find).collect()
         });
+        // A member that has been refused the file is refused its task too.
+        bookings.extend(self.files_for(members).into_iter().filter_map(|(to, file)| Some((to, Err(file.err()?)))));
         let unbooked = members.iter().copied().filter(|member| !bookings.contains_key(member)).collect();
         let (len, body) = (self.contents.body.len() as u64, Fingerprint::of(&self.contents.body));
         let request = |members| Request::BookGroup { group: self.group_of(members), len, body };
@@ -133,7 +135,17 @@ impl<D: Desk> Attempt<'_, D> {
 
     fn group_of(&self, members: BTreeSet<NodeId>) -> Group {
         let (key, name) = (Some(group_key(self.key, &self.digest)), self.contents.file.clone());
-        Group { key, name, ..Group::new(members, self.contents.class(), self.lifetime) }
+        let files = self.files_for(&members).into_iter().filter_map(|(member, file)| Some((member, file.ok()?)));
+        // To run such a task twice is worse than most, so its members remember it even if all bookings are lost.
+        let (after, is_errand) = (files.collect(), self.contents.after.is_some());
+        Group { key, name, after, is_errand, ..Group::new(members, self.contents.class(), self.lifetime) }
+    }
+
+    fn files_for<'m>(&self, members: impl IntoIterator<Item = &'m NodeId>) -> ByMember<AwaitedFile> {
+        let Some(file) = &self.contents.after else { return ByMember::new() };
+        self.desk.with(|picture, _| {
+            members.into_iter().map(|&to| (to, picture.groups.awaited_file(file, to, &picture.tasks))).collect()
+        })
     }
 
     fn key_of(&self, member: NodeId) -> String {

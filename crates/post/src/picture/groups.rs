@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use embermesh_api::{MAX_LIFETIME, Refusal};
-use embermesh_bundle::{Epoch, MessageId, NodeId};
+use embermesh_api::{AwaitedFile, MAX_LIFETIME, Refusal};
+use embermesh_bundle::{MessageId, NodeId};
 use embermesh_client::json::Base64;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -30,7 +30,6 @@ pub struct Groups {
     pub members: Table<String, BTreeSet<NodeId>>,
     /// By key.
     pub orders: Table<String, Order>,
-    starts: Table<(), Vec<Epoch>>,
     /// It is lower than [`MOST_IN_ORDERS`] where memory is short.
     pub most_in_orders: usize,
 }
@@ -50,13 +49,16 @@ pub struct Order {
     pub members: BTreeMap<NodeId, Option<Result<MessageId, Refusal>>>,
     /// Its name, if it is a file and not a task.
     pub file: Option<String>,
+    /// The key of the order for a file that each member must have read first.
+    pub awaits: Option<String>,
+    /// The same, in an order that 0.5.0 or 0.6.0 took.
     pub after: Option<After>,
     /// The members that will not be sent it.
     #[serde(default)]
     pub given_up: BTreeSet<NodeId>,
 }
 
-/// A task that waits for a file.
+/// A task that an earlier release held back until each member had a file.
 #[derive(Serialize, Deserialize)]
 pub struct After {
     /// The key of the file's order.
@@ -93,22 +95,12 @@ pub enum OrderState {
 impl Groups {
     pub fn load(saved: &[Row]) -> Result<Self> {
         let (members, orders) = (Table::load("groups", saved)?, Table::load("orders", saved)?);
-        Ok(Self { members, orders, starts: Table::load("starts", saved)?, most_in_orders: MOST_IN_ORDERS })
+        Ok(Self { members, orders, most_in_orders: MOST_IN_ORDERS })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.members.take_rows(which, out);
         self.orders.take_rows(which, out);
-        self.starts.take_rows(which, out);
-    }
-
-    /// The starts of the node's present disk that sent an order's file, and then its latest ones in order.
-    pub fn starts(&self) -> &[Epoch] {
-        self.starts.get(&()).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn set_starts(&mut self, starts: Vec<Epoch>) {
-        self.starts.insert((), starts);
     }
 
     /// Sets all of these groups, or says why it sets none.
@@ -150,18 +142,53 @@ impl Groups {
 
     /// The state of the file for which one member's task waits, unless the post has forgotten that file's order.
     pub fn file_for(&self, order: &Order, member: NodeId, tasks: &Tasks) -> Option<TaskState> {
-        Some(self.orders.get(&order.after.as_ref()?.order)?.state_of(member, tasks))
+        Some(self.orders.get(order.awaited()?)?.state_of(member, tasks))
     }
 
-    /// The key of the earliest order that holds up `order`'s task for `member`. Tasks whose files have come are sent in order.
+    /// The same file as a message, or why the member has not been sent it.
+    pub fn awaited_file(&self, key: &String, member: NodeId, tasks: &Tasks) -> Result<AwaitedFile, Refusal> {
+        let answer = self.orders.get(key).and_then(|file| file.members.get(&member)?.clone());
+        let id = answer.unwrap_or(Err(Refusal::FileNotSent))?;
+        let state = tasks.state(&id);
+        Ok(AwaitedFile { id, has_ended: state.has_it() || state == TaskState::Expired })
+    }
+
+    /// The state of each member of `order`. A task is shown as held while its file is still to come.
+    pub fn states<'a>(&'a self, order: &'a Order, tasks: &'a Tasks) -> impl Iterator<Item = TaskState> + 'a {
+        order.members.keys().map(|&member| self.state_of(order, member, tasks))
+    }
+
+    fn state_of(&self, order: &Order, member: NodeId, tasks: &Tasks) -> TaskState {
+        let state = order.state_of(member, tasks);
+        let lacks_its_file = || self.file_for(order, member, tasks).is_some_and(|file| !file.has_it());
+        if state < TaskState::Overdue && lacks_its_file() { TaskState::Held } else { state }
+    }
+
+    /// The counts without the retired members that do not have it, and how many those are.
+    pub fn counts_in_service(
+        &self,
+        order: &Order,
+        tasks: &Tasks,
+        retired: impl Iterator<Item = NodeId>,
+    ) -> (Counts, u64) {
+        let mut counts = if order.awaited().is_some() { count(self.states(order, tasks)) } else { order.counts(tasks) };
+        let mut left_out = 0;
+        let states =
+            retired.filter(|node| order.members.contains_key(node)).map(|node| self.state_of(order, node, tasks));
+        for state in states.filter(|state| !state.has_it()) {
+            counts.entry(state).and_modify(|count| *count = count.saturating_sub(1));
+            left_out += 1;
+        }
+        counts.retain(|_, count| *count > 0);
+        (counts, left_out)
+    }
+
+    /// The key of the earliest order whose task waits at `member` for its file, ahead of `order`'s.
     pub fn blocker_of(&self, order: &Order, member: NodeId, tasks: &Tasks) -> Option<&String> {
-        let is_due = |order: &Order| {
-            let is_unsent = order.members.get(&member) == Some(&None) && !order.given_up.contains(&member);
-            is_unsent && self.file_for(order, member, tasks) == Some(TaskState::Delivered)
-        };
-        let orders = is_due(order).then(|| self.orders.iter())?;
-        let earlier = orders.filter(|(_, other)| other.number < order.number && is_due(other));
-        earlier.min_by_key(|(_, other)| other.number).map(|(key, _)| key)
+        let is_ahead = |other: &Order| other.awaited().is_some() && other.number < order.number && order.file.is_none();
+        let held = self.orders.iter().filter(|(_, other)| is_ahead(other) && other.members.contains_key(&member));
+        let held = held.filter(|(_, other)| self.state_of(other, member, tasks) == TaskState::Held);
+        held.min_by_key(|(_, other)| other.number).map(|(key, _)| key)
     }
 
     pub fn newest_orders(&self) -> Vec<(&String, &Order)> {
@@ -174,8 +201,9 @@ impl Groups {
     pub fn add_order(&mut self, key: String, mut order: Order, tasks: &mut Tasks) -> Result<(), TooManyOrders> {
         let (newest, mut members) = (self.newest_orders(), order.members.len());
         order.number = newest.first().map_or(0, |(_, last)| last.number + 1);
-        let holding = self.orders.values().chain([&order]).filter(|other| other.held().next().is_some());
-        let awaited: BTreeSet<_> = holding.filter_map(|other| Some(&other.after.as_ref()?.order)).collect();
+        let waiting =
+            self.orders.values().filter(|other| other.awaited().is_some() && other.is_needed(tasks, order.sent));
+        let awaited: BTreeSet<_> = waiting.chain([&order]).filter_map(Order::awaited).collect();
         let is_too_old = |&(index, (key, old)): &(usize, &(&String, &Order))| {
             members += old.members.len();
             (index + 1 >= MOST_ORDERS || members > MOST_TASKS.min(self.most_in_orders))
@@ -225,6 +253,11 @@ impl Order {
             || self.after.iter().any(|after| after.not_yet_expired.values().any(|&state| state == TaskState::Overdue))
     }
 
+    /// The key of the order for the file that its task waits for.
+    pub fn awaited(&self) -> Option<&String> {
+        self.awaits.as_ref().or(self.after.as_ref().map(|after| &after.order))
+    }
+
     pub fn is_cancelled_for(&self, member: NodeId) -> bool {
         self.cancelled || self.given_up.contains(&member)
     }
@@ -239,7 +272,7 @@ impl Order {
         unsent.map(|(&member, _)| member).filter(|member| !self.given_up.contains(member))
     }
 
-    /// The members whose task waits for its file.
+    /// The members whose task an earlier release held back, and that have yet to be sent it.
     pub fn held(&self) -> impl Iterator<Item = NodeId> {
         let unsent = self.after.iter().flat_map(|_| &self.members).filter(|(_, answer)| answer.is_none());
         unsent.map(|(&member, _)| member).filter(|member| !self.given_up.contains(member))
@@ -264,24 +297,10 @@ impl Order {
         }
     }
 
-    /// The counts without the retired members that do not have it, and how many those are.
-    pub fn counts_in_service(&self, tasks: &Tasks, retired: impl Iterator<Item = NodeId>) -> (Counts, u64) {
-        let (mut counts, mut left_out) = (self.counts(tasks), 0);
-        let states = retired.filter(|node| self.members.contains_key(node)).map(|node| self.state_of(node, tasks));
-        for state in states.filter(|state| !state.has_it()) {
-            counts.entry(state).and_modify(|count| *count = count.saturating_sub(1));
-            left_out += 1;
-        }
-        counts.retain(|_, count| *count > 0);
-        (counts, left_out)
-    }
-
-    /// The same as counting [`Self::states`]. Unless it waits for a file, no task is looked up.
+    /// The same as counting [`Self::states`]. Unless an earlier release held it, no task is looked up.
     pub fn counts(&self, tasks: &Tasks) -> Counts {
         if self.after.is_some() {
-            let mut counts = Counts::new();
-            self.states(tasks).for_each(|state| *counts.entry(state).or_default() += 1);
-            return counts;
+            return count(self.states(tasks));
         }
         let mut counts = tasks.counts_in_order(self.number);
         let without_id = self.members.iter().filter(|(_, answer)| !matches!(answer, Some(Ok(_))));
@@ -291,6 +310,12 @@ impl Order {
         counts.retain(|_, count| *count > 0);
         counts
     }
+}
+
+fn count(states: impl Iterator<Item = TaskState>) -> Counts {
+    let mut counts = Counts::new();
+    states.for_each(|state| *counts.entry(state).or_default() += 1);
+    counts
 }
 
 /// What is left of a name once it has been read aloud.
@@ -357,6 +382,7 @@ mod tests {
             cancelled: false,
             members,
             file: None,
+            awaits: None,
             after: None,
             given_up: BTreeSet::new(),
         }

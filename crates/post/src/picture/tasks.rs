@@ -24,7 +24,7 @@ const DRAFT_LIFE: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TaskState {
-    /// Only in an order: the post holds this member's task until its file has arrived.
+    /// Only in an order: this member's task waits until its file has arrived.
     Held,
     /// On this post's disk, and no other node is known to have taken it on.
     Accepted,

@@ -24,8 +24,9 @@ if not CONTROL:
     post.command("group", "send", "2", "install", "--after", "v2", "--key", "install", "--lifetime", "1h")
 time.sleep(10)
 if not CONTROL:
-    said = post.command("group", "state", "install", "--missing").stdout
-    need("earlier order verify" in said, f"the blocker is not named: {said}")
+    verify = post.call("/v1/post/orders/verify")["members"][0]["id"]
+    said = lambda: post.command("group", "state", "install", "--missing").stdout
+    need(until(lambda: verify in said(), 30), f"the blocker is not named: {said()}")
 for node in (post, member):
     with open(f"{node.folder}/clock", "w") as file:
         file.write("0")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A post restarts between a file's order and its task's. The member is revoked, and the task is cancelled. It is still
-`overdue` after its lifetime, since the post waits for the member's answer. With CONTROL=1 the post does not restart."""
+"""A post restarts between a file's order and its task's. The member is revoked, and the task is cancelled. The member never
+answers, so the order must end once it is retired. With CONTROL=1 the post does not restart."""
 
 from kit import *
 
@@ -17,11 +17,12 @@ must("group", "send", "2", "install", "--after", "v2", "--key", "install", "--li
 must("revoke", "fleet", "2")
 post.publish(*os.listdir("fleet/decrees"))
 must("group", "cancel", "install", "-s", post.socket)
+must("retire", "2", "-s", post.socket)
 
 
 def state():
-    return post.call("/v1/post/orders/install")[1]["members"][0]["state"]
+    return post.call("/v1/post/orders/install")[1]["state"]
 
 
-has_ended = until(lambda: state() not in ("held", "overdue"), 50)
-finish(int(not has_ended), f"the task is {state()}")
+has_ended = until(lambda: state() != "waiting", 50)
+finish(int(not has_ended), f"the order is {state()}")

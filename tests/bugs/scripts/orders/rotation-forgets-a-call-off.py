@@ -1,10 +1,6 @@
 #!/usr/bin/env python3
-"""A task that waits for a file is cancelled, and shown as `expired`. The member hears of that. The post's keys are then rotated as
-a matter of routine, and later its folders are restored from a backup. The cancelled task runs. CONTROL=1 leaves out the rotation.
-
-Promise: groups.md: "A member skips it if it ... has heard that it was cancelled"; B43. The known issue needs word NOT to have come.
-Cause: node/src/inbox/turns/called_off.rs: `contains` ignores a note after any further revocation of the issuer, and the post,
-which has marked the member as told, does not tell it again under its new keys.
+"""A task that waits for a file is cancelled, and its member hears of that. The post's keys are then rotated as a matter of
+routine, and later its folders are restored from a backup. The cancelled task must not run. CONTROL=1 leaves out the rotation.
 """
 
 from pathlib import Path
@@ -32,8 +28,8 @@ subprocess.run(["cp", "-a", post.folder, "backup"], check=True)
 post.start()
 time.sleep(3)
 must("group", "cancel", "install", "-s", post.socket)
-need(until(lambda: state() == "expired", 60), "the member did not answer the cancellation")
-say("the member has answered the cancellation, and the task is", state())
+need(until(lambda: member.call("/v1/status")[1]["counters"]["expired"], 60), "the cancellation did not arrive")
+say("the member has the cancellation, and the task is", state())
 if not CONTROL:
     must("rotate", "fleet", 1)
     post.take_credentials()
@@ -48,6 +44,6 @@ for name in ("data", "post"):
 post.start()
 inbox.paused = False
 if until(lambda: any("-task-" in one for one in inbox.ids()), 90):
-    finish(1, "the task ran, although the member had answered its cancellation and it was shown as expired")
+    finish(1, "the task ran, although the member had heard of its cancellation")
 need(inbox.ids(), "the file did not arrive")
 finish(0, f"the task did not run, and is {state()}")

@@ -60,7 +60,7 @@ impl Drill<'_> {
         self.operator.check_release(self.harness.mesh(), &mut self.findings);
         for (number, member) in self.shown_expired.clone() {
             self.demand(
-                !self.has_run(number, member) || self.ordered_anew_s(number).is_some(),
+                !self.has_run(number, member),
                 Promise::TrueReports,
                 "shown expired, and then run",
                 number,
@@ -97,7 +97,6 @@ impl Drill<'_> {
             );
             if self.orders[run.order].file.is_some() {
                 self.check_held_run(device, run);
-                continue;
             }
             self.demand(
                 earlier.iter().all(|one| one.order <= run.order),
@@ -108,7 +107,6 @@ impl Drill<'_> {
             );
             let was_passed = |number: usize| {
                 self.orders[number].members.contains(&node)
-                    && self.orders[number].file.is_none()
                     && earlier.iter().all(|one| one.order != number)
                     && run.at_s < self.earliest_end_s(number)
                     && !self.was_released(node, number, run)
@@ -159,9 +157,6 @@ impl Drill<'_> {
         let case = self.case;
         for member in self.orders[number].members.clone().into_iter().filter(|&member| case.kept_its_disk(member)) {
             let is_settled = desk.with(|picture, _| {
-                if self.was_rightly_given_up(picture, number, member) {
-                    return Some(true);
-                }
                 let Some(Ok(id)) = picture.groups.orders.get(&number.to_string())?.members.get(&member)? else {
                     return None;
                 };
@@ -195,7 +190,10 @@ impl Drill<'_> {
 
     fn earliest_end_s(&self, number: usize) -> f64 {
         let tried_s = |errand| self.post.tried_s.get(&(errand, number)).copied().unwrap_or(f64::INFINITY);
-        (tried_s(Errand::Send) + self.orders[number].lifetime_s).min(tried_s(Errand::Cancel))
+        let order = &self.orders[number];
+        let file_ends_s = order.file.map_or(f64::INFINITY, |file| tried_s(Errand::SendFile) + file.lifetime_s);
+        let cancelled_s = tried_s(Errand::Cancel).min(tried_s(Errand::CancelFile));
+        (tried_s(Errand::Send) + order.lifetime_s).min(file_ends_s).min(cancelled_s)
     }
 
     pub(super) fn demand(&mut self, holds: bool, promise: Promise, what: &'static str, number: usize, node: NodeId) {

@@ -6,7 +6,7 @@ mod device;
 mod held;
 mod post;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use embermesh_bundle::NodeId;
 use embermesh_radio::Mischief;
@@ -59,8 +59,6 @@ struct Drill<'a> {
     operator: Operator,
     devices: Vec<Device>,
     shown_expired: BTreeSet<(usize, NodeId)>,
-    /// When the post was first seen to have given up a task that it held.
-    given_up_s: BTreeMap<(usize, NodeId), f64>,
     findings: Findings,
 }
 
@@ -72,9 +70,9 @@ pub(super) fn play(case: &Case, orders: &[Order]) -> (Mesh, Findings) {
     let (nodes, seed) = (&case.workload.nodes, case.workload.seed);
     let post = Post::new(nodes[0].id, seed & 4 == 0);
     let devices = nodes[1..].iter().map(|node| Device::new(node.id, seed & 8 == 0, seed & 16 == 0)).collect();
-    let (shown_expired, given_up_s, findings) = Default::default();
+    let (shown_expired, findings) = Default::default();
     let operator = Operator::new(&case.workload);
-    let mut drill = Drill { case, orders, harness, post, operator, devices, shown_expired, given_up_s, findings };
+    let mut drill = Drill { case, orders, harness, post, operator, devices, shown_expired, findings };
     for (at_s, turn) in agenda(case, orders) {
         drill.run_until(at_s);
         drill.take(turn);
@@ -128,7 +126,11 @@ impl Drill<'_> {
                 false
             });
             let post = &self.post;
-            let sent_s = |task| post.tried_s.get(&(Errand::Send, post.order_of(task)?)).copied();
+            let sent_s = |task| match post.is_file_on_its_way(task) {
+                // The operator leaves it alone, like one that is newer than every fault.
+                true => Some(f64::INFINITY),
+                false => post.tried_s.get(&(Errand::Send, post.order_of(task)?)).copied(),
+            };
             self.operator.work(self.harness.mesh(), sent_s).unwrap();
             self.check_picture();
             if left_s <= TICK_S {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use embermesh_api::{Booking, Fingerprint, Group, Intent, Refusal, Reply, Request};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_post::orders::{self, Desk};
+use embermesh_post::picture::tasks::TaskState;
 
 use super::desk::{Shelf, SimulatedDesk};
 use super::{File, Order};
@@ -19,7 +20,6 @@ use crate::sim::Harness;
 const RETRY_AFTER_S: f64 = 1.0;
 const SAVE_TAKES_S: f64 = 0.05;
 const SAVE_EVERY_S: f64 = 1.0;
-const RELEASE_EVERY_S: f64 = 1.0;
 const TRACE_EVERY_S: f64 = 10.0;
 
 /// Says whether it worked.
@@ -48,10 +48,6 @@ pub struct Post {
     /// When each had worked.
     pub done_s: BTreeMap<(Errand, usize), f64>,
     job: Option<Job>,
-    /// It takes turns with the operator's job.
-    releasing: Option<Job>,
-    /// Zero until a start has done that once.
-    release_s: f64,
     tracing: Option<Job>,
     shelf: Shelf,
     snapshots: BTreeMap<usize, Shelf>,
@@ -78,8 +74,6 @@ impl Post {
             tried_s,
             done_s: BTreeMap::new(),
             job,
-            releasing: None,
-            release_s: 0.0,
             tracing,
             shelf,
             snapshots,
@@ -96,7 +90,7 @@ impl Post {
     pub fn suffer(&mut self, action: Action) {
         match action {
             Action::Kill => {
-                (self.desk, self.job, self.releasing, self.release_s, self.tracing) = Default::default();
+                (self.desk, self.job, self.tracing) = Default::default();
                 self.reports_seen = self.reports_saved;
             }
             Action::Start => self.desk = Some(SimulatedDesk::open(&self.shelf)),
@@ -120,8 +114,15 @@ impl Post {
         })
     }
 
-    fn is_idle(&self) -> bool {
-        self.job.is_none() && self.releasing.is_none()
+    /// Whether the post shows that the file for which a task waits is still on its way.
+    pub fn is_file_on_its_way(&self, task: MessageId) -> bool {
+        let file = self.desk.as_ref().zip(self.order_of(task)).and_then(|(desk, number)| {
+            desk.with(|picture, _| {
+                let order = picture.groups.orders.get(&key_of(number, false))?;
+                picture.groups.file_for(order, task.flow.destination, &picture.tasks)
+            })
+        });
+        matches!(file, Some(TaskState::Accepted | TaskState::HandedOn))
     }
 
     pub fn work(&mut self, harness: &mut Harness, orders: &[Order]) {
@@ -140,18 +141,12 @@ impl Post {
             self.tracing = Some(Box::pin(trace(desk.clone())));
             self.trace_s = now_s + TRACE_EVERY_S;
         }
-        if self.is_idle() && now_s >= self.release_s && orders.iter().any(|order| order.file.is_some()) {
-            self.releasing = Some(Box::pin(release(desk.clone(), self.release_s == 0.0)));
-        }
-        if let Some(&(errand, number)) = self.errands.front().filter(|_| self.is_idle() && now_s >= self.retry_s) {
+        if let Some(&(errand, number)) = self.errands.front().filter(|_| self.job.is_none() && now_s >= self.retry_s) {
             self.tried_s.entry((errand, number)).or_insert(now_s);
             self.job = Some(Box::pin(run(desk.clone(), errand, number, orders[number].clone(), self.notebook.clone())));
         }
         loop {
             poll(&mut self.tracing);
-            if poll(&mut self.releasing).is_some() {
-                self.release_s = now_s + RELEASE_EVERY_S;
-            }
             match poll(&mut self.job) {
                 Some(true) => self.done_s.extend(self.errands.pop_front().map(|errand| (errand, now_s))),
                 Some(false) => self.retry_s = now_s + RETRY_AFTER_S,
@@ -171,10 +166,6 @@ fn poll(job: &mut Option<Job>) -> Option<bool> {
     let Poll::Ready(worked) = job.as_mut()?.as_mut().poll(&mut Context::from_waker(Waker::noop())) else { return None };
     *job = None;
     Some(worked)
-}
-
-async fn release(desk: SimulatedDesk, is_first: bool) -> bool {
-    (!is_first || orders::held::learn_starts(&desk).await.is_ok()) && orders::held::release(&desk).await.is_ok()
 }
 
 async fn trace(desk: SimulatedDesk) -> bool {
@@ -211,7 +202,6 @@ async fn send(
 ) -> bool {
     let key = key_of(number, file.is_some());
     let after = order.file.filter(|_| file.is_none()).map(|_| key_of(number, true));
-    let notebook = notebook.filter(|_| after.is_none());
     let (bytes, lifetime_s) = file.map_or((order.bytes, order.lifetime_s), |file| (file.bytes, file.lifetime_s));
     let (lifetime, body) = (Duration::from_secs_f64(lifetime_s), vec![number as u8; bytes]);
     let contents = orders::Contents { lifetime, body, file: file.map(|_| key.clone()), after };
@@ -220,19 +210,19 @@ async fn send(
         None => Some(Vec::new()),
     };
     let Some(bookings) = bookings else { return false };
-    let (bookings, is_held) = (notebook.is_some().then_some(&bookings[..]), contents.after.is_some());
+    let (bookings, waits) = (notebook.is_some().then_some(&bookings[..]), contents.after.is_some());
     let to = orders::Recipients { group: key.clone(), members: Ok(order.members.iter().copied().collect()) };
     match orders::send(desk, key.clone(), to, contents, bookings).await {
-        // A post that has lost the file's order or its disk refuses the task for good.
+        // A post refuses the task for good if its file's order is lost or cancelled.
         Err(failure) => {
             tracing::info!(key, status = %failure.status(), "an order failed");
-            is_held && failure.status().is_client_error()
+            waits && failure.status().is_client_error()
         }
         Ok(_) => desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
             notebook.inspect(|it| it.borrow_mut().retain(|(of, member), _| *of != key || !has_lapsed(*member)));
-            is_held || sent.unsent().next().is_none()
+            sent.unsent().all(|member| sent.members[&member] == Some(Err(Refusal::FileNotSent)))
         }),
     }
 }

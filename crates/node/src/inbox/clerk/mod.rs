@@ -99,6 +99,11 @@ impl<'a> Clerk<'a> {
         self.books.doubts.add(id, &flow.destination.in_doubt.without(&awaited));
         flow.written = self.io.vault.ticket();
         self.io.out.replan(id);
+        if id.class == Class::Bulk && !closed.is_empty() {
+            // A task may have been waiting for one of these files.
+            let tasks = self.io.flows.range(every_epoch_of(FlowId { class: Class::Task, ..id }));
+            self.io.out.replan_all(tasks.filter(|(_, flow)| !flow.held().is_empty()).map(|(&other, _)| other));
+        }
         self.io.after_sync(Effect::Publish(id, tally));
         if !resolved.is_empty() {
             // If this finds no room, the source's own question at the end of the lifetime settles it.

@@ -1,9 +1,14 @@
-//! Judging a task that waited for a file. Its issuer has a receipt, but that names this node and not its disk.
+//! A task that is to run only after a file. It waits here in its place, and so do its issuer's later tasks.
+
+use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId};
 use embermesh_clock::Stamp;
 use embermesh_wire::AfterFile;
 
+use super::Turn;
+use super::precedence::Candidate;
+use crate::flow::Held;
 use crate::inbox::clerk::Clerk;
 
 /// Whether the application is known to have been handed `file`.
@@ -19,9 +24,27 @@ pub fn has_had(clerk: &Clerk, file: MessageId) -> bool {
     is_in_the_ledger || books.handed_files.contains(file) || books.recall.had(file.flow).contains(seq)
 }
 
-/// Whether `file` has an entry, so that the application gets it before any task that is entered now.
-pub fn is_in_the_inbox(clerk: &Clerk, MessageId { flow, seq }: MessageId) -> bool {
-    clerk.books.ledgers.get(&flow).is_some_and(|ledger| ledger.queued.contains(seq) && !ledger.has_had_its_turn(seq))
+/// The wait of a `task` whose file the application has yet to read, and still may.
+pub(super) fn wait_for_file(clerk: &mut Clerk, id: FlowId, task: &Held, claim: &Candidate) -> Option<Turn> {
+    let file = claim.after_file.as_ref()?.file_id(id);
+    let ledger = clerk.books.ledgers.get(&file.flow);
+    if has_had(clerk, file) {
+        return None;
+    } else if ledger.is_some_and(|ledger| ledger.queued.contains(file.seq) && !ledger.tally.is_closed(file.seq)) {
+        return Some(Turn::Waits(None));
+    }
+    let has_ended = ledger.is_some_and(|ledger| ledger.tally.is_closed(file.seq));
+    if has_ended || claim.file_wait_s == 0 {
+        return None;
+    }
+    let left_ms = (u64::from(claim.file_wait_s) * 1000).saturating_sub(clerk.io.proven_age_ms(id.class, task));
+    (left_ms > 0).then(|| Turn::Waits(Some(clerk.io.now() + Duration::from_millis(left_ms))))
+}
+
+/// Such a file comes only if someone settles it.
+pub(super) fn is_its_file_in_doubt(clerk: &Clerk, id: FlowId, claim: &Candidate) -> bool {
+    let file = claim.after_file.as_ref().map(|mark| mark.file_id(id));
+    file.is_some_and(|file| clerk.books.ledgers.get(&file.flow).is_some_and(|it| it.tally.in_doubt.contains(file.seq)))
 }
 
 /// Whether a lost disk may have had the errand of a task in the flow `id`. The application's record knows only ids, so any

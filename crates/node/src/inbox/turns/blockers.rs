@@ -9,6 +9,7 @@ use embermesh_clock::Age;
 use embermesh_wire::control::{Control, Holdup};
 use embermesh_wire::piece::{Piece, Span};
 
+use super::awaited::{is_its_file_in_doubt, wait_for_file};
 use super::listed::Listings;
 use super::precedence::{Candidate, Leave};
 use crate::flow::{Held, every_epoch_of};
@@ -146,7 +147,8 @@ impl Blockers {
         Some(ToldIssuer { holdup, message, times, repeat_at: now + ASK_AGAIN_AFTER.wait(times) })
     }
 
-    /// A task blocks if it is missing, in doubt, perhaps stale or in need of its issuer's word. One that only stands behind those does not.
+    /// A task blocks if it is missing, in doubt, perhaps stale, or in need of its file or its issuer's word.
+    /// One that only stands behind those does not.
     fn holdup_of(&mut self, clerk: &mut Clerk, listings: &Listings, id: FlowId) -> Holdup {
         let flows = clerk.io.flows.range(every_epoch_of(id));
         let waiting: Vec<(FlowId, Held)> =
@@ -185,7 +187,11 @@ impl Blockers {
         }
         for (id, task) in waiting.iter().take(MOST_LOOKED_AT) {
             let Some(claim) = Candidate::read(clerk.io.vault, *id, task) else { continue };
-            if claim.leave(clerk) == Leave::AwaitsIssuer {
+            let is_last = waiting.iter().all(|(flow, other)| flow == id && other.seq <= task.seq);
+            let is_worth_naming = !is_last || is_its_file_in_doubt(clerk, *id, &claim);
+            if claim.leave(clerk) == Leave::AwaitsIssuer
+                || (is_worth_naming && wait_for_file(clerk, *id, task, &claim).is_some())
+            {
                 name(*id, task.onward(), true);
             }
             for span in claim.order.after.iter().chain(&listings.listed_before(clerk, *id, task, &claim)) {

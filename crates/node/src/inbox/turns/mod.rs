@@ -20,7 +20,7 @@ use super::clerk::Clerk;
 use super::deferred::Deferred;
 use crate::flow::Held;
 use crate::io::STALL;
-use awaited::{awaits_the_application, has_had, is_in_the_inbox, may_have_run_before_loss};
+use awaited::{awaits_the_application, has_had, may_have_run_before_loss, wait_for_file};
 use blockers::Blockers;
 use called_off::CalledOff;
 use errands::Errands;
@@ -57,6 +57,7 @@ impl Turns {
     pub fn admit_tasks(&mut self, clerk: &mut Clerk, id: FlowId) -> Option<Instant> {
         let mut waits = None;
         while let Some(first) = clerk.waiting(id, 1).pop() {
+            clerk.io.flow_mut(id).destination.awaits_a_file = false;
             let stalled = Turn::stalled(clerk.io.clock.now());
             if let Turn::Waits(until) = self.try_task(clerk, id, &first).unwrap_or(stalled) {
                 waits = Some(until.into_iter().chain(self.doubt_those_behind(clerk, id, &first)).min());
@@ -121,14 +122,14 @@ impl Turns {
         if !unlisted.is_empty() {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
+        if let Some(wait) = wait_for_file(clerk, id, task, &claim) {
+            clerk.io.flow_mut(id).destination.awaits_a_file = true;
+            return Ok(wait);
+        }
         let (sent, held_s) = (clerk.dated(task), claim.after_file.as_ref().and_then(|mark| mark.held_s));
         let may_have_run =
             claim.after_file.as_ref().is_some_and(|mark| may_have_run_before_loss(clerk, id, sent, mark));
-        let lacks_its_file = claim
-            .after_file
-            .as_ref()
-            .map(|mark| mark.file_id(id))
-            .is_some_and(|file| !has_had(clerk, file) && !is_in_the_inbox(clerk, file));
+        let lacks_its_file = claim.after_file.as_ref().is_some_and(|mark| !has_had(clerk, mark.file_id(id)));
         let is_called_off = matches!(claim.errand, Some(Errand::Key { digest, .. })
             if self.called_off.bars(id.source, digest, sent, held_s, &clerk.io));
         let needs_the_record = claim.errand.is_some_and(|errand| errands::may_predate_loss(clerk, errand, sent));

@@ -20,6 +20,8 @@ pub struct Candidate {
     pub descent: Descent,
     pub errand: Option<Errand>,
     pub after_file: Option<AfterFile>,
+    /// For how long after its acceptance that file may still come.
+    pub file_wait_s: u32,
     pub is_retry: bool,
 }
 
@@ -51,7 +53,8 @@ impl Candidate {
     pub fn read(vault: &mut Vault, id: FlowId, task: &Held) -> Option<Self> {
         let head = vault.get_piece(task.record)?.piece.head;
         let errand = Errand::of(MessageId { flow: id, seq: task.seq }, &head);
-        let (after_file, order, is_retry) = (AfterFile::of(&head), head.order?, head.retry.is_some());
+        let (after_file, file_wait_s) = (AfterFile::of(&head), AfterFile::wait_s(&head));
+        let (order, is_retry) = (head.order?, head.retry.is_some());
         Some(Self {
             flow: id,
             task: *task,
@@ -59,6 +62,7 @@ impl Candidate {
             order,
             errand,
             after_file,
+            file_wait_s,
             is_retry,
         })
     }
