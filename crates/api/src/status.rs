@@ -323,6 +323,9 @@ pub struct Counters {
     pub spares_evicted: u64,
     /// Pieces, notices and records that were malformed or failed authentication.
     pub rejected: u64,
+    /// Pieces whose seal is true, but was made with keys that are revoked. An honest node's backlog has those too.
+    #[serde(default)]
+    pub under_revoked_keys: u64,
     #[serde(default)]
     pub asleep_ms: u64,
 }

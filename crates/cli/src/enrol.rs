@@ -104,6 +104,10 @@ fn report(Changes { enrolled, updated, moved, announcements }: &Changes, fleet: 
             true => println!("  Erase its store, and write its {LEAFS_STORE} at the start of that, only this once."),
             false => println!("  Erase its store, and leave that blank."),
         }
+        println!(
+            "  Upgrade every node to 0.7.0 or later before you publish its announcement or hand out new credentials."
+        );
+        println!("  An older post or truck does not start on credentials that list a leaf.");
     }
     if let Some(first) = first_of(enrolled, false) {
         println!(

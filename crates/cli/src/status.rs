@@ -146,7 +146,7 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     });
     let blocking = status.blocking_tasks.iter().map(|task| {
         format!(
-            "task {task} holds up the tasks for node {} until it ends (see `embermesh cancel`)",
+            "task {task} holds up the tasks for node {} until it runs or ends; it may only be slow (see `embermesh trace` and `cancel`)",
             task.flow.destination
         )
     });

@@ -726,7 +726,12 @@ impl Clock {
             // A hello can be older than it seems, so a neighbour never corrects a wall clock that it agrees with.
             let refined = |ms: u64| if reading.owner.is_some() { ms } else { ms.clamp(least_ms, most_ms) };
             let own_ms = self.own_totals().find(is_near).map(refined);
-            let disputed_ms = if reading.owner.is_some() && own_ms.is_none() { self.beyond_own(most_ms) } else { 0 };
+            let disputed_ms = match reading.owner.filter(|_| own_ms.is_none()) {
+                Some(_) if self.has_battery => self.beyond_own(most_ms),
+                // A clock that has stood still disputes nothing.
+                Some(_) => self.beyond_own(most_ms).min(most_ms - least_ms),
+                None => 0,
+            };
             self.calendar.starts.settle(own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
             self.news.time_report = true;
         } else if then.basis == Basis::Guessed && self.timed_since.is_none_or(|(at, _)| earlier.at < at) {

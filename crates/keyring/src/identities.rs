@@ -17,8 +17,10 @@ impl Keyring {
         self.credentials.identity_keys().is_some() && self.me().role != Role::Post
     }
 
+    /// Revoked keys are used only for a post that nothing else can encrypt for, since its readings must not be refused.
     pub fn can_encrypt_for(&self, node: NodeId) -> bool {
-        self.knows(node) || (self.encrypts_by_number() && node != NodeId::ANY_POST)
+        let is_safe = || self.credentials.identity_keys().is_some() || self.is_post(node) || self.has_valid_keys(node);
+        (self.knows(node) && is_safe()) || (self.encrypts_by_number() && node != NodeId::ANY_POST)
     }
 
     /// Whether all the certificates of `node` that this one has are revoked, or it has none. They would give a captor the key.

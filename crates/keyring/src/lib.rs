@@ -184,9 +184,7 @@ impl Keyring {
     pub fn seal_kind(&self, flow: &FlowId) -> SealKind {
         match (self.is_post(flow.destination), flow.class) {
             (true, Class::Task) => SealKind::Signature(None),
-            (true, Class::Reading | Class::Bulk) if self.reaches_only_by_number(flow.destination) => {
-                SealKind::Signature(self.introduction())
-            }
+            (true, _) if self.reaches_only_by_number(flow.destination) => SealKind::Signature(self.introduction()),
             (true, _) => SealKind::Tag,
             (false, _) => SealKind::Signature(self.introduction()),
         }

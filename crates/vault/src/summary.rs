@@ -170,7 +170,7 @@ impl Series {
     }
 
     fn line(&self) -> Option<Vec<u8>> {
-        Some(self.to_bytes()).filter(|line| (line.len() as u64) < SUMMARY_LINE_BYTES)
+        Some(self.to_bytes()).filter(|line| line.len() <= embermesh_store::Summary::MOST_TEXT_BYTES)
     }
 
     fn key(&self) -> (FlowId, Seq) {

@@ -128,6 +128,7 @@ fn a_leaf_gets_images_to_flash_and_its_successor_no_new_store() {
 
     fails(fleet, "enrol fleet --node 2 --role sensor", "already enrolled as a leaf");
     fails(fleet, "enrol fleet --node 3 --role leaf --issuer", "cannot issue tasks");
+    assert!(run(fleet, "enrol fleet --node 3 --role leaf").contains("Upgrade every node"));
     run(fleet, "revoke fleet 2");
     assert!(run(fleet, "enrol fleet --replace 2").contains("leave that blank"));
     assert!(image().credentials.certificate().is_leaf && !file("store.bin").exists());

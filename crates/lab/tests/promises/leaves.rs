@@ -204,6 +204,39 @@ fn a_leaf_confirms_the_clock_of_a_post_that_has_no_other_neighbour() {
 }
 
 #[test]
+fn a_task_that_is_issued_while_a_leaf_is_off_runs_soon_after_an_erasure() {
+    for (nodes, up_s) in
+        [&[Post][..], &[Post, Sensor]].into_iter().flat_map(|nodes| [30.0, 60.0, 95.0].map(|s| (nodes, s)))
+    {
+        let (mut mesh, leaf) = (chain(nodes), nodes.len() as u32 + 1);
+        mesh.act(leaf, [Action::Kill, Action::Erase, Action::Start]);
+        mesh.run_for(up_s);
+        mesh.act(leaf, [Action::Kill]);
+        mesh.run_for(20.0);
+        let task = mesh.send(1, leaf, Class::Task, b"wake", HOUR_S).unwrap();
+        mesh.run_for(600.0);
+        mesh.act(leaf, [Action::Start]);
+        mesh.run_for(180.0);
+        assert_eq!(mesh.outcomes(task), [Outcome::Delivered], "{nodes:?} {up_s}");
+    }
+}
+
+#[test]
+fn one_that_is_older_than_the_erasure_is_still_held_back() {
+    let mut mesh = chain(&[Post]);
+    mesh.act(2, [Action::Kill]);
+    let task = mesh.send(1, 2, Class::Task, b"wake", HOUR_S).unwrap();
+    mesh.run_for(2.0);
+    mesh.act(2, [Action::Erase, Action::Start]);
+    mesh.run_for(60.0);
+    mesh.act(2, [Action::Kill]);
+    mesh.run_for(600.0);
+    mesh.act(2, [Action::Start]);
+    mesh.run_for(180.0);
+    assert_eq!((mesh.outcomes(task), mesh.status(1).blocking_tasks), (vec![], vec![task]));
+}
+
+#[test]
 fn a_skip_outlasts_a_reset_and_a_stale_hello_gives_no_date() {
     for name in ["20000000978", "20000002026"] {
         let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();

@@ -323,9 +323,7 @@ fn nor_if_a_program_with_no_record_takes_over_from_one_with_a_record() {
     }
 }
 
-/// An open bug: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "left: Expired")]
 fn nor_if_the_node_restarts_between_that_takeover_and_the_next_read() {
     let mut device = Device::new(Some(Record::default()));
     device.position = Some(read_as(&mut device, "heir", 0).next);

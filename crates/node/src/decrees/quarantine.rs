@@ -153,7 +153,7 @@ impl Warden<'_> {
         if age.least >= piece.head.lifetime_ms.into() || !self.is_for_quarantine(flow, piece) {
             return None;
         }
-        self.common.counters.rejected += 1;
+        self.common.counters.under_revoked_keys += 1;
         Some(self.quarantine(flow, piece.clone(), self.common.clock.stamp(age), None))
     }
 

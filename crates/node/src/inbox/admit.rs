@@ -72,8 +72,12 @@ impl Destination<'_> {
                 None if piece.coding.is_encrypted && piece.head.is_understood() => Unproven::ForLaterKeys,
                 _ => return Ok(()),
             },
-            true if !keyring.was_genuine_until_revoked(&id, piece) => keyring.why_unproven(&id, &piece.head),
-            _ => Unproven::False,
+            true if keyring.was_genuine_until_revoked(&id, piece) => {
+                self.clerk.io.counters.under_revoked_keys += 1;
+                return Err(Reason::Invalid.into());
+            }
+            true => keyring.why_unproven(&id, &piece.head),
+            false => Unproven::False,
         };
         match why {
             Unproven::False | Unproven::Unknown => self.clerk.io.counters.rejected += 1,

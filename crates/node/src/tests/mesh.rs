@@ -319,6 +319,11 @@ impl Mesh {
         self.status(node).neighbours.iter().map(|neighbour| neighbour.node.0).collect()
     }
 
+    pub fn pieces_distrusted(&mut self, node: u32) -> u64 {
+        let counters = self.status(node).counters;
+        counters.rejected + counters.under_revoked_keys
+    }
+
     pub fn suspects(&mut self, node: u32) -> Vec<u32> {
         self.status(node).neighbours.iter().filter(|one| one.suspect).map(|one| one.node.0).collect()
     }

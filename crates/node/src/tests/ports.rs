@@ -85,5 +85,5 @@ fn a_revocation_takes_back_what_a_service_has_not_acknowledged_and_none_of_it_is
     mesh.run_for(120);
     assert_eq!((waiting_at_the_post(&mut mesh), mesh.status(1).quarantined), (0, 0));
     // The relay cannot tell which key made a tag, so it has brought the second message too.
-    assert!(mesh.status(1).counters.rejected > 0);
+    assert!(mesh.status(1).counters.under_revoked_keys > 0);
 }

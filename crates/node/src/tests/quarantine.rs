@@ -240,7 +240,7 @@ fn a_mirror_offers_a_replaced_sensors_backlog_ever_more_rarely() {
     rekey(&mut mesh, 3, 1);
     mesh.connect(1, 2);
     mesh.run_for(4 * HALF_AN_HOUR);
-    assert!((2..=10).contains(&mesh.status(1).counters.rejected));
+    assert!((2..=10).contains(&mesh.pieces_distrusted(1)));
 }
 
 /// Empties the quarantine every half hour, as an operator would, and returns what was in it.
@@ -271,7 +271,7 @@ fn what_a_full_quarantine_turns_away_stays_with_a_custodian_that_is_its_only_hol
         mesh.run_for(600);
         assert!(mesh.core(2).common().flows.get(&sent[0].flow).is_none_or(|flow| flow.kept().is_empty()));
         assert_eq!(mesh.status(1).quarantine_turned_away, [NodeId(4)]);
-        assert!(mesh.status(1).counters.rejected <= 200, "it is offered too often");
+        assert!(mesh.pieces_distrusted(1) <= 200, "it is offered too often");
         let taken = take_for_three_hours(&mut mesh);
         assert!(taken == sent, "{} of {} reached a {destination:?}", taken.len(), sent.len());
         assert!(sent.iter().all(|&id| !mesh.owes(2, id)));
@@ -291,7 +291,7 @@ fn and_with_a_wiped_source_that_cannot_seal_it_again() {
     rekey(&mut mesh, 3, 1);
     mesh.connect(1, 3);
     mesh.run_for(600);
-    assert!(mesh.status(1).counters.rejected <= 500, "it is offered too often");
+    assert!(mesh.pieces_distrusted(1) <= 500, "it is offered too often");
     let taken = take_for_three_hours(&mut mesh);
     assert!(taken == sent, "{} of {}", taken.len(), sent.len());
 }

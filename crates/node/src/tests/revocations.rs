@@ -242,10 +242,10 @@ fn a_mirror_of_a_revoked_sensor_blames_nobody_and_falls_quiet() {
     mesh.publish(1, revocation(4));
     mesh.connect(1, 2);
     mesh.run_for(60);
-    let rejected = mesh.status(1).counters.rejected;
+    let distrusted = mesh.pieces_distrusted(1);
     mesh.run_for(600);
     assert_eq!((mesh.suspects(3), mesh.status(3).over_capacity), (vec![], false));
-    assert_eq!(mesh.status(1).counters.rejected, rejected);
+    assert_eq!(mesh.pieces_distrusted(1), distrusted);
 }
 
 #[test]
@@ -473,7 +473,7 @@ fn a_lost_sensors_backlog_reaches_the_quarantine_through_its_small_successor() {
     mesh.run_for(90);
     assert_eq!((mesh.status(1).quarantined, mesh.bodies(1).len()), (100, 0));
     mesh.run_for(7200);
-    assert!(mesh.status(1).counters.rejected <= 1000, "it is offered too often");
+    assert!(mesh.pieces_distrusted(1) <= 1000, "it is offered too often");
     assert!(mesh.hosts[&2].reports.is_empty());
 }
 
@@ -562,7 +562,6 @@ fn a_revoked_carrier_in_earshot_costs_a_modem_little() {
 }
 
 #[test]
-#[should_panic(expected = "honest items count as forged")]
 fn nothing_counts_as_forged_when_a_sensor_with_a_backlog_is_revoked_and_replaced() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
     mesh.run_for(30);

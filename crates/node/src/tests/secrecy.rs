@@ -468,11 +468,39 @@ fn a_post_refuses_a_number_that_it_has_not_heard_of_in_any_fleet() {
     }
 }
 
-/// A known failure: journal/bugs/source-encrypts-for-a-revoked-device.md.
+#[test]
+fn a_source_in_an_older_fleet_refuses_a_revoked_devices_messages_until_its_successor_is_announced() {
+    for from in [Post, Truck] {
+        let mut mesh = older(&[from, Sensor], &[]);
+        let mut captor = Keyring::new(mesh.credentials(2));
+        mesh.publish(1, revocation(2));
+        assert_eq!(try_secret(&mut mesh, 1, 2), Err(Refusal::AwaitingKey));
+        let successor = rotate(&mut mesh, 2);
+        mesh.publish(1, Ruling::Announce(successor));
+        let id = try_secret(&mut mesh, 1, 2).unwrap();
+        assert!(!can_read(&mut captor, &mut mesh, id));
+    }
+}
+
+#[test]
+fn a_revoked_posts_captor_cannot_read_a_secret_alert() {
+    let mut mesh = Fleet::WithIdentityKeys.of(&[Sensor, Sensor, Post], &[(1, 2)], 4_000_000);
+    let (mut captor, body) =
+        (Keyring::new(mesh.credentials(3)), [&[0x9f], Delivery::IN_TRANSIT, SECRET.as_bytes()].concat());
+    mesh.publish(1, revocation(3));
+    let id = mesh.send(1, 3, Alert, &body);
+    assert!(!can_read(&mut captor, &mut mesh, id));
+    rotate(&mut mesh, 3);
+    mesh.connect(2, 3);
+    mesh.run_for(300);
+    assert!(!mesh.owes(1, id) && mesh.status(3).counters.delivered == 1);
+}
+
+/// A limit: see docs/security.md.
 #[test]
 #[should_panic(expected = "its captor can read it")]
-fn a_source_in_an_older_fleet_encrypts_nothing_for_keys_that_it_knows_to_be_revoked() {
-    let mut mesh = older(&[Post, Sensor], &[]);
+fn a_source_in_an_older_fleet_encrypts_nothing_for_a_posts_revoked_keys() {
+    let mut mesh = older(&[Sensor, Post], &[]);
     let mut captor = Keyring::new(mesh.credentials(2));
     mesh.publish(1, revocation(2));
     assert!(

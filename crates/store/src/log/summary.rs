@@ -1,7 +1,8 @@
 //! The *summary*: short lines that lie in the `synced` note, so that no damage to the log takes them.
 //!
 //! Every commit writes the first few after its [echo](super::echo). The others make up the *annex*, further on in the same
-//! file. A commit writes only those of them that have changed, and a checksum of them all beside the first few.
+//! file. A commit writes only those of them that have changed, and a checksum of them all beside the first few. Each also
+//! has its own, so that a bad page takes only the lines that lie in it.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +10,9 @@ use super::echo::{self, SUMMARY_FRAMING_BYTES};
 use super::entry::{Address, HEADER_BYTES};
 use crate::Disk;
 
-/// The room of a line in the annex. It begins with its length.
+/// The room of a line in the annex. It begins with its length, and ends with its checksum.
 pub const SUMMARY_LINE_BYTES: u64 = 64;
+const CHECKED_BYTES: usize = SUMMARY_LINE_BYTES as usize - size_of::<u32>();
 const FIRST_LINES: usize = 7;
 /// The annex's place, length and checksum.
 const SEAL_BYTES: usize = 24;
@@ -43,6 +45,8 @@ pub struct AnnexWrite {
 }
 
 impl Summary {
+    pub const MOST_TEXT_BYTES: usize = CHECKED_BYTES - 1;
+
     pub fn lines(&self) -> usize {
         self.lines.len()
     }
@@ -51,11 +55,13 @@ impl Summary {
         text_of(&self.lines[number])
     }
 
-    /// Replaces a line, or adds one at the end. It must be shorter than [`SUMMARY_LINE_BYTES`].
+    /// Replaces a line, or adds one at the end. It can have [`Self::MOST_TEXT_BYTES`].
     pub fn set(&mut self, number: usize, text: &[u8]) {
         let mut line = [0; _];
         line[0] = text.len() as u8;
-        line[1..=text.len()].copy_from_slice(text);
+        line[..CHECKED_BYTES][1..=text.len()].copy_from_slice(text);
+        let check = check_of(number, &line);
+        line[CHECKED_BYTES..].copy_from_slice(&check);
         match self.lines.get_mut(number) {
             Some(old) => self.checksum = self.checksum.wrapping_sub(term(number, &std::mem::replace(old, line))),
             None => self.lines.insert(number, line),
@@ -144,7 +150,7 @@ impl Summary {
 pub struct Found {
     first: Vec<u8>,
     seal: Option<Vec<u8>>,
-    /// All its lines, one after another. Those of an annex that fails its checksum are left out.
+    /// All its lines, one after another. Those that are damaged are left out, and so is the annex of another commit.
     pub text: Vec<u8>,
 }
 
@@ -157,8 +163,8 @@ impl Found {
         if !is_current {
             return Self::default();
         }
-        let annex = seal.as_ref().and_then(|seal| sound_annex(disk, seal)).unwrap_or_default();
-        let annexed = annex.as_chunks().0.iter().flat_map(text_of);
+        let annex = seal.as_ref().and_then(|seal| sound_lines(disk, seal)).unwrap_or_default();
+        let annexed = annex.iter().flat_map(text_of);
         Self { text: first.iter().chain(annexed).copied().collect(), first, seal }
     }
 
@@ -168,12 +174,15 @@ impl Found {
     }
 }
 
-fn sound_annex(disk: &dyn Disk, seal: &[u8]) -> Option<Vec<u8>> {
+fn sound_lines(disk: &dyn Disk, seal: &[u8]) -> Option<Vec<Line>> {
     let [at, length, checksum] = <[_; 3]>::try_from(seal.as_chunks().0).ok()?.map(u64::from_le_bytes);
     let mut annex = disk.annex(at);
     annex.truncate(length as usize);
-    let terms = (FIRST_LINES..).zip(annex.as_chunks().0).map(|(number, line)| term(number, line));
-    (terms.fold(0, u64::wrapping_add) == checksum).then_some(annex)
+    let sound =
+        (FIRST_LINES..).zip(annex.as_chunks().0).filter(|(number, line)| line.ends_with(&check_of(*number, line)));
+    let (terms, lines): (Vec<_>, Vec<Line>) = sound.map(|(number, line)| (term(number, line), line)).unzip();
+    let is_damaged = lines.len() < annex.len() / SUMMARY_LINE_BYTES as usize;
+    (is_damaged || terms.into_iter().fold(0, u64::wrapping_add) == checksum).then_some(lines)
 }
 
 fn write_noted(end: Address, first: &[u8], seal: Option<&[u8]>, echo: &mut Vec<u8>) {
@@ -185,6 +194,10 @@ fn text_of(line: &Line) -> &[u8] {
     line.get(1..=line[0].into()).unwrap_or_default()
 }
 
+fn check_of(number: usize, line: &Line) -> [u8; 4] {
+    (term(number, line) as u32).to_le_bytes()
+}
+
 /// What a line adds to the checksum.
 fn term(number: usize, line: &Line) -> u64 {
     if number < FIRST_LINES {
@@ -192,6 +205,6 @@ fn term(number: usize, line: &Line) -> u64 {
     }
     let mut digest = crc64fast::Digest::new();
     digest.write(&(number as u64).to_le_bytes());
-    digest.write(line);
+    digest.write(&line[..CHECKED_BYTES]);
     digest.sum64()
 }

@@ -73,6 +73,21 @@ fn starts_that_make_no_commit_keep_all_the_lines() {
 }
 
 #[test]
+fn a_bad_page_of_the_annex_takes_only_its_own_lines() {
+    for filler in [0, 0xff] {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, LARGE_CAP);
+        (0..500).for_each(|serial| add_line(&mut store, serial));
+        commit_with_a_record(&mut store);
+        let (mut left, length) = (text_of(&store), disk.annex(0).len() as u64);
+        disk.write_annex(&embermesh_store::AnnexWrite { at: 0, length, changes: vec![(4096, vec![filler; 4096])] })
+            .unwrap();
+        left.drain((7 + 64) * 40..(7 + 128) * 40);
+        assert!(open(&disk.snapshot(), LARGE_CAP).take_former_summary() == left);
+    }
+}
+
+#[test]
 fn an_annex_of_another_commit_is_not_believed() {
     let disk = SimDisk::new();
     let mut store = open(&disk, SMALL_CAP);

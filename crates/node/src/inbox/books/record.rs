@@ -70,8 +70,6 @@ pub struct Recall {
     pub reader_follows_on: bool,
     last_position: Option<Position>,
     reads: u8,
-    /// The owner has changed in this start, and the record that the node expects may be the former one's.
-    pub follows_another: bool,
     /// The latest revision among the positions of this disk that the owner has presented.
     pub revision: Option<u64>,
     /// How many preludes have been given since `last_position` was first presented.
@@ -86,7 +84,7 @@ impl Recall {
     /// One owner's record says nothing of what the next has had.
     pub fn handle_read(&mut self, reader: &str, from: Option<Position>, follows_on: bool, has_had_a_page: bool) {
         if self.reader != reader {
-            *self = Self { reader: reader.to_owned(), follows_another: self.reads > 0, ..Self::default() };
+            *self = Self { reader: reader.to_owned(), ..Self::default() };
         }
         // Only another position can acknowledge more. That matters for a lost disk's, whose index means nothing here.
         // What it has in hand acknowledges nothing.
@@ -120,11 +118,6 @@ impl Recall {
 
     pub fn ignores_preludes(&self) -> bool {
         self.preludes >= PRELUDES_TO_IGNORE
-    }
-
-    /// Whether the owner has presented its record, or carries on from where an earlier start left it.
-    pub fn is_presented_or_expected(&self) -> bool {
-        self.is_presented() || (self.has_a_position() && !self.follows_another)
     }
 
     pub fn is_presented(&self) -> bool {

@@ -10,9 +10,10 @@ use super::Clerk;
 use crate::inbox::books::served::SERVED_BYTES;
 
 impl Clerk<'_> {
-    /// Whether the owner's record would tell an old disk what it has served.
+    /// Whether the owner's record would tell an old disk what it has served. One that an earlier start was shown may
+    /// have been another program's.
     pub fn has_a_record(&self) -> bool {
-        self.books.keeper.is_known() && self.books.recall.is_presented_or_expected()
+        self.books.keeper.is_known() && self.books.recall.is_presented()
     }
 
     /// No entry from this index on may be served yet.

@@ -58,7 +58,6 @@ impl Desk {
         // A read that this one displaces is told of itself, and not of this one.
         let continuity = clerk.continuity();
         let read = &clerk.note_read(reader, read);
-        clerk.books.recall.follows_another |= is_new_owner;
         clerk.books.recall.reader_follows_on &= !has_missed_some;
         let index = clerk.books.log.present(read, &permit, clerk.io.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
