@@ -84,3 +84,28 @@ So it travels in an even extension, only if it is a second or more, and is added
 Torn notes, failed syncs followed by power cuts, and an errand whose first task was still unread broke nothing.
 
 Ending the loop of offers has a cost. The loop also fetched a receipt that had gone another way, and the post now learns of that only at its repeat after 300 s. Seed 8000071129 passed before, and now has that repeat in its last minute.
+
+## Those that 0.7.0 took up last
+
+| case | outcome |
+| --- | --- |
+| A served message was `expired` after a takeover, a restart and a restore. | Mended by deleting a guess: that a reader with a position has the record which an earlier start was shown. Such a reader now gets one empty page in each start. Naming the owner in the note would have missed two programs with one name. |
+| A revoked node's backlog counted as forged. | Mended. A true seal under revoked keys has its own counter. |
+| A source encrypted for a revoked node's keys. | Mended for secret alerts and results to a post, which are now signed and encrypted by number like readings. A source with no identity keys refuses a revoked device's messages. |
+| A bad page of the annex voided all of it. | Mended. Each line has four bytes of checksum. An annex whose lines are all sound, but whose sum is wrong, is still taken for another commit's. |
+| A leaf held back a task that was issued while it was off, soon after an erasure. | Mended where its parent stayed up. The parent's monotonic clock had timed the gap, but the leaf's own clock, which stood still, counted as disputing it. A lying parent gains nothing: it moves the date as far as the erasure's age, and could already give any age. The first guess, to have the issuer vouch by a meeting, fails because the issuer keeps only a neighbour's latest run. |
+
+These are limits:
+
+| case | the histories that look the same |
+| --- | --- |
+| The same leaf, whose parent has lost its disk too (seed 20000101159). | The leaf was erased at 96 s, ran for 60 s and was off for 100 s. Or it ran the task at 180 s, was erased at 196 s, ran for 60 s and was reset, while the post's clock was set forward. Its flash is the same, and nobody is left who timed the gap. |
+| `blocking_tasks` names a task that is only slow. | The task arrives in a second, or its only path never comes back. Device and issuer see the same until then, and to say nothing would make the second a silent wait. |
+| A source has only revoked keys for a post, or for any post. | The announcement comes in a second, or a captor has the keys. No key that the source has tells the successor from the captor. It can refuse a fire's readings, keep them with no useful second copy, or encrypt for the old key. |
+| Damage takes a message, its outline and its line in the summary. | Nothing is left that has its id. |
+
+These are left, and a design could avoid them:
+
+- **Bad pages in a row take an unread report.** Listing reports in the summary would cost 64 bytes for each one that joins no series, in just the stores that are too small or full to space their twins.
+- **A peer that sends no fragment past a refused one.** To acknowledge it after some repeats would put it on one disk in silence. The mend is to give fragments a second disk in the mesh, which is a new kind of custody.
+- **Carriers in a swarm show delivered readings as owed.** That is true of the carrier, which has yet to hear the receipt. It is a delay of notices, and has no test.

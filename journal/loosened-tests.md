@@ -1008,3 +1008,17 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | those that told frames by their first byte | They count calls with entries too. | Yes. |
 | `planner.rs` | Its counts of sensors are those at which rounds keep up and fall behind in the simulator. | Yes. |
 | `test_mixed_radios.py` | A modem meets this release. With 0.5.0, the IP radios must hold beside a modem that cannot meet. `test_modem_upgrade.py` plays the rest. | Yes. |
+
+## Changed when a task that waits for a file became an ordinary task
+
+| change | why |
+| --- | --- |
+| The drills no longer demand that a cancellation before the file's arrival stops the task. | Looser: the task is now on its way, so a cancellation can come too late. They still demand a true state, and now also its place in the order, and no run after `expired` even after a repeat. |
+| The drills' operator leaves a named task alone while the post shows its file on its way. | It cancelled a task whose file was only slow (seed 1999002951). A file that never comes still fails the drill. |
+| `task-is-sent-after-its-file-was-cancelled.py` and `held-task-runs-after-its-lifetime.py` cut the link before the task is ordered. | Otherwise the member has the task and rightly runs it before the cancellation, or within the lifetime. |
+| `cancelled-held-task-stays-overdue.py` retires the revoked member. | Looser: the task stays `overdue` until then, as any task does. |
+| `rotation-forgets-a-call-off.py` waits for the cancellation to arrive, and `wrong-clock-ends-a-held-task.py` takes the blocker's id for its name. | Only their preconditions have changed. |
+| In `test_held_tasks.py`, a member of an earlier release is upgraded before it runs its task. | Looser: it cannot wait for a file. The test now also plays 0.6.0, and demands that a later task follows. |
+| In that file and `test_groups.py`, a cancelled task shows as `skipped`, a restored post resends nothing, and a replaced post's repeat is skipped and not refused. | As strict: the task runs at most once. |
+| In `held_tasks.rs`, the stage is no longer `Waits` after a release. The test of a cancelled file has moved to `waiting_tasks.rs`. | A stored hold is now sent at once. |
+| The tests that count a revoked node's offers add `under_revoked_keys` to `rejected`. | As strict: the counter was split. |

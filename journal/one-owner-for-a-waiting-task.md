@@ -58,3 +58,36 @@ Seed 1999711113 has no file, and is older than these changes. A plain order of 5
 No node and no booking has a trace of the report, so this is the same as a retry whose first try never reached the node, which must run. The manual says to stop retrying after a final report.
 
 The first two entries have since been taken up: see [expired too soon](bugs/cancelled-held-task-is-shown-expired-too-soon.md) and [many starts](bugs/task-refused-after-a-file-that-took-many-starts.md).
+
+## 0.7.0: it is an ordinary task after all
+
+A pilot sent one sensor a `rollback` while its `install` was held. The rollback ran first, and the unwanted version won. That is the other face of "later tasks must pass it".
+
+| option | verdict |
+| --- | --- |
+| Give it an id at once, in a flow of its own. | "Evacuate" passes it, but so does `rollback`. Not built. |
+| A later task ends the held one. | No wrong action and no wait, but one routine task ends a rollout for every straggler, and all the machinery stays. Not built. |
+| Send the held task only when a later one is accepted. | It keeps old members working, but needs both mechanisms for good. Not built. |
+| **Give it an id at once, in its issuer's order, and let the device wait.** | Chosen. |
+
+The mesh cannot tell `rollback` from "evacuate", so one of them must be wrong. A wait is named and can be cancelled, and an inversion is silent.
+
+The task names its file, and for how long that may still come. The node takes that from the file's own stamp, so the device needs no word if the file expires at its source.
+The device waits until the application has acknowledged the file, and not only until the file has an entry, since an entry can still be cancelled. The wait is in an odd extension, because 0.5.0 would run
+the task at once and 0.6.0 would skip it. The task still names an errand: without one, a program that repeats its order at a replaced post would have it run twice.
+
+**Gained.** The task has a booking and a second copy, and needs no round trip. Seed 1999824794, whose task was refused after hundreds of starts, passes. A member with a record
+no longer skips it in doubt after four starts of the post. The post's list of starts, the questions about lost files and the following of receipts are gone.
+
+**Lost.**
+
+- Later tasks wait behind it.
+- A cancellation can come too late, since the task no longer waits for the receipt. The state shown is true.
+- A cancelled task of a revoked member stays `overdue`, like any task, until the member is retired.
+- A member of 0.5.0 or 0.6.0 that lacks the file takes the task only once it is upgraded. That includes the tasks that the upgrade converts.
+
+**Less was deleted than the review hoped.** A stored hold has no booking, may have been sent by a start that is lost, and may be timed only by a date. Converting it with true answers takes
+its timing, its merging with the folder and its call-off. Devices are upgraded first, so they must still obey an old post's call-offs too. All that can go when stores of 0.6.0 need no longer open.
+
+**What the drills found.** They now demand the order of these tasks too. A task whose file was in doubt waited in silence, and is now named. One whose file went with the post's disk was counted
+as behind a missing task. Naming every lone waiting task was not built, since a slow rollout would list all its members as blocking.

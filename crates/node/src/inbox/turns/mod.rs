@@ -57,7 +57,7 @@ impl Turns {
     pub fn admit_tasks(&mut self, clerk: &mut Clerk, id: FlowId) -> Option<Instant> {
         let mut waits = None;
         while let Some(first) = clerk.waiting(id, 1).pop() {
-            clerk.io.flow_mut(id).destination.awaits_a_file = false;
+            clerk.io.flows.open(id).destination.awaits_a_file = false;
             let stalled = Turn::stalled(clerk.io.clock.now());
             if let Turn::Waits(until) = self.try_task(clerk, id, &first).unwrap_or(stalled) {
                 waits = Some(until.into_iter().chain(self.doubt_those_behind(clerk, id, &first)).min());
@@ -123,7 +123,7 @@ impl Turns {
             return Ok(Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| clerk.ask_issuer(id))));
         }
         if let Some(wait) = wait_for_file(clerk, id, task, &claim) {
-            clerk.io.flow_mut(id).destination.awaits_a_file = true;
+            clerk.io.flows.open(id).destination.awaits_a_file = true;
             return Ok(wait);
         }
         let (sent, held_s) = (clerk.dated(task), claim.after_file.as_ref().and_then(|mark| mark.held_s));
