@@ -18,7 +18,9 @@ def test_a_broken_binary_does_not_pass_for_an_open_bug(line):
         play_script(line, "/bin/false")
 
 
-@pytest.mark.parametrize("seed", [1999500987, 1999824794, 10400001238, 11000001719, 11000002096, 11000700902, 20000103420])
+@pytest.mark.parametrize(
+    "seed", [1999500987, 1999824794, 10400001238, 11000001719, 11000002096, 11000700902, 20000103420]
+)
 def test_a_seed_that_once_failed_passes(seed):
     done = play(BINARY, "sim", "--replay", seed)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -15,10 +15,15 @@ wires, post, member = fleet(["post", "sensor"], [(1, 2)], settings={1: "battery_
 wires.join(1, 2)
 post.follow()
 need(until(lambda: post.call("/v1/status")["neighbours"], 20), "the post met nobody")
-post.call("/v1/post/orders", {"group": "2", "key": "v2", "file": "v2.bin", "base64": b64(os.urandom(3000)), "lifetime_s": 30})
+post.call(
+    "/v1/post/orders", {"group": "2", "key": "v2", "file": "v2.bin", "base64": b64(os.urandom(3000)), "lifetime_s": 30}
+)
 time.sleep(3)
 wires.cut(1, 2)
-post.call("/v1/post/orders", {"group": "2", "key": "install", "after": "v2", "text": "install v2.bin", "lifetime_s": LIFETIME_S})
+post.call(
+    "/v1/post/orders",
+    {"group": "2", "key": "install", "after": "v2", "text": "install v2.bin", "lifetime_s": LIFETIME_S},
+)
 ordered_at = now()
 need(post.states("install") == {2: "held"}, "the task is not held")
 
