@@ -34,6 +34,8 @@ const IGNORED_KNOCKS: u8 = 5;
 /// Or after two, if it has no meeting and has not heard that neighbour for this long.
 const GONE_AFTER: Duration = Duration::from_secs(20);
 const SILENT_FRAMES: u32 = 30;
+/// In frames, about ten short rounds.
+const HIDDEN_ROUNDS: u32 = 120;
 const LEAST_SILENCE: Duration = Duration::from_secs(4);
 /// A meeting of fixed nodes outlasts a jam of this length.
 const LONGEST_JAM: Duration = Duration::from_secs(45);
@@ -185,7 +187,7 @@ impl Cell {
         let has_stayed = self.meetings.get(&node).is_some_and(|met| met.opened_at + PARKED_AFTER < self.station.now);
         let can_move = can_move && !(has_stayed && self.spec.duty_cycle < 1.0);
         // A peer may be waiting out the rounds of cells that this node cannot hear.
-        let least = if can_move { LEAST_SILENCE } else { 3 * ROUND };
+        let least = if can_move { LEAST_SILENCE } else { (frame * HIDDEN_ROUNDS).clamp(LEAST_SILENCE, 3 * ROUND) };
         // A peer under the same duty cycle may be saving up for its answer.
         let silence = (frame * SILENT_FRAMES).max(least) + terms.wait() + self.channel.time_to_earn(frame);
         // A carrier that takes no bookings has told only of its last round, which the first try has waited for.

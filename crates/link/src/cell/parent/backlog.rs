@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use embermesh_bundle::Role;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{LAG, Timing, steps_in};
 use embermesh_hop::wire::{Call, Level, Size};
@@ -15,6 +16,8 @@ use super::schedule::{Claim, Room};
 
 /// A short round lasts for so many frames. That is long enough to hide the modems' delay.
 const SHORT_ROUND: u32 = 12;
+/// Tasks begin at a post, and wait for the burst that it is taking in. So that lasts for only so many.
+const POSTS_BURST: u32 = 9;
 /// However many turns it has, a tail still gets so many.
 const LEAST_TAIL: u32 = 2;
 /// While backlogs wait, others knock for one part in this many of the time. Joins then take up to half of it.
@@ -54,10 +57,14 @@ fn hears_bursts(station: &Station) -> bool {
 
 impl Room {
     /// Whoever comes into earshot waits for a round to end, and for one more at each step of its join.
-    pub fn shorten(&mut self, claims: &[Claim], (pause, counter): (Duration, u8), timing: &Timing) {
+    pub fn shorten(&mut self, claims: &[Claim], (pause, counter): (Duration, u8), station: &Station) {
+        let timing = &station.timing;
         self.short = Some(counter);
         let frames = if claims.iter().any(|claim| claim.is_joining) { SHORT_ROUND / 2 } else { SHORT_ROUND };
         let short = timing.stride().max(LAG / 2) * frames;
+        let has_burst = claims.iter().any(|claim| claim.turn_bytes > 2 * timing.frame_bytes);
+        let at_post = (timing.stride() * POSTS_BURST).max(LAG / 2 * SHORT_ROUND);
+        let short = if has_burst && station.role == Role::Post { short.min(at_post) } else { short };
         self.round = self.round.min(short.max(2 * pause) + 4 * self.guard);
     }
 
@@ -89,6 +96,17 @@ impl Parent {
         self.is_closing || call.terms.tail.get() > 0 || call.turns(timing).any(is_long)
     }
 
+    /// The long gap after a burst of readings is only in case of other cells. Unless those are heard, a task need not wait for it.
+    pub(super) fn open_gap_to_tasks(&mut self, call: &Call, station: &Station) {
+        if !call.terms.books
+            && !self.pace.is_thrifty()
+            && !hears_bursts(station)
+            && self.has_burst(call, &station.timing)
+        {
+            self.pace.let_urgent_pass(&station.timing);
+        }
+    }
+
     /// The least gap after a call that takes so much `airtime`, for those who are not in the cell.
     pub(super) fn gap_for_others(&mut self, call: &Call, airtime: Duration, station: &Station) -> Duration {
         let (now, timing, is_carrier) = (station.now, &station.timing, station.role.is_carrier());
@@ -107,7 +125,9 @@ impl Parent {
         let is_long = has_burst || is_carrier && call.round(timing) > 2 * timing.frame();
         let is_unbroken = call.terms.tail.get() > 0 || has_burst && !call.terms.books;
         self.bursts.count = self.bursts.count.wrapping_add((is_unbroken && !self.is_closing).into());
-        let yields = hears_bursts(station) && is_long || is_unbroken && self.bursts.count.is_multiple_of(BURSTS_APART);
+        // A quick modem's bursts are short beside that gap, which is mostly the modems' delay.
+        let apart = BURSTS_APART + u32::from(timing.stride() < LAG / 2);
+        let yields = hears_bursts(station) && is_long || is_unbroken && self.bursts.count.is_multiple_of(apart);
         // A rival's first frame must be heard before the next call goes.
         let for_rivals = timing.first_frame_within(timing.frame_bytes) + timing.slot() * WAITERS_SLOTS;
         // A carrier always expects joiners, and the alerts of a crowd must get past its backlogs.

@@ -143,7 +143,7 @@ impl Parent {
             short: None,
         };
         if (station.role.is_carrier() || !books) && !self.pace.is_thrifty() {
-            room.shorten(&claims, (pause, self.counter), &timing);
+            room.shorten(&claims, (pause, self.counter), station);
         }
         heading.lent.is_none().then(|| self.keep_bursts_for(speaker, &seats, &mut claims, station));
         let has_air = !self.is_closing
@@ -208,6 +208,7 @@ impl Parent {
             }
             None => self.time_round(&mut call, if is_full { saving_up } else { pause }, guard, station),
         };
+        (!is_urgent).then(|| self.open_gap_to_tasks(&call, station));
         // On a far link it waits so much longer for a round to end, and a child that did not know would give it up.
         // Amid other cells, a late answer says nothing of distance.
         let is_timed = !station.is_amid_rivals() && call.entries.iter().any(|entry| entry.turn.is_some());

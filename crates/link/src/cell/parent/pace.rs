@@ -193,6 +193,12 @@ impl Pace {
         slots
     }
 
+    /// What is urgent waits only for the least of the gap that has been planned.
+    pub fn let_urgent_pass(&mut self, timing: &Timing) {
+        let urgent = &mut self.after_round[Lane::Urgent as usize];
+        *urgent = (*urgent).min(timing.slot() * LEAST_GAP);
+    }
+
     /// A turn that has failed cuts the gap short too, if its reading has its `last_chance` before then.
     pub fn end_round(&mut self, at: Instant, last_chance: Instant) {
         let [urgent, normal] = self.after_round.map(|gap| at + gap);
