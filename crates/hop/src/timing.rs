@@ -72,6 +72,11 @@ impl Timing {
         self.jitter + SLACK
     }
 
+    /// Whether a full frame takes no longer than the modems' delay, so that exchanges are dearer than the bytes in them.
+    pub fn is_quick(&self) -> bool {
+        self.frame() <= LAG
+    }
+
     /// Whether a turn would be mostly guard, so that more are served by speaking unasked.
     pub fn is_erratic(&self) -> bool {
         2 * self.guard() > 5 * self.airtime(USUAL_FRAME_BYTES)

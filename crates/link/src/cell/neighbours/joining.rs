@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::Child;
-use embermesh_hop::timing::{LAG, NEVER};
+use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{CUT_OFF, Depth};
 
 use super::Neighbour;
@@ -56,7 +56,7 @@ impl Cell {
         // Under a duty cycle, a meeting that is only nice to have comes out of both ends' savings.
         let is_dear = |it: &Neighbour| duty.spent_share(now) > SPARE_UNTIL || it.terms.is_overworked;
         // Any link of a sparse island may be the way from one carrier to the next, and a quick modem can afford them all.
-        let may_bridge = self.station.timing.frame() <= LAG
+        let may_bridge = self.station.timing.is_quick()
             && !self.neighbours.are_dense()
             && self.neighbours.all.values().any(|it| it.role.is_carrier());
         let shortcuts_from = self.shortcuts_from(has_dear_uplink);

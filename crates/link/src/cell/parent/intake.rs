@@ -57,7 +57,9 @@ impl Parent {
                 || self.members.iter().any(|member| member.meeting.as_ref().is_some_and(|it| it.is_pressed())));
         let (intake, frame) = (&mut self.intake, timing.frame_bytes as isize);
         intake.pressed_since = is_pressed.then(|| intake.pressed_since.unwrap_or(now));
-        let is_behind = bytes > LONGEST_QUEUE * timing.frame_bytes;
+        // On a quick modem, a queue that is less than a burst would leave in exchanges that are mostly delay.
+        let longest = if timing.is_quick() { timing.burst() as usize } else { LONGEST_QUEUE };
+        let is_behind = bytes > longest * timing.frame_bytes;
         intake.credit = intake.credit.clamp(if is_behind { -MOST_DEBT * frame } else { 0 }, MOST_CREDIT * frame);
         let is_held =
             is_behind && intake.credit <= 0 || intake.pressed_since.is_some_and(|at| now < at + LONGEST_PRESS);

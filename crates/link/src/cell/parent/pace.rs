@@ -20,8 +20,8 @@ const COLLIDING_CROWD: u32 = 12;
 const CROWDS_FRAMES: Duration = Duration::from_secs(3);
 const CROWDS_LOAD: u32 = 500;
 const CROWDS_AIR: u32 = 300;
-/// A carrier's channel is busy with a few backlogs, and many of its children have gone.
-const CARRIERS_CROWD: u32 = 32;
+/// A few backlogs keep a quick channel busy, and a carrier's too, many of whose children have gone.
+const BUSY_CROWD: u32 = 32;
 /// The fixed part of its calls then takes one part in this many of the time, at most.
 const CALLS_PART: u32 = 20;
 /// Every child hears every call, so a large crowd is called less often even on a quick radio.
@@ -109,7 +109,7 @@ impl Pace {
     pub fn follow_crowd(&mut self, crowd: u32, duty: &Duty, station: &Station) {
         let (now, timing) = (station.now, &station.timing);
         let is_busy = station.floor.load(now) >= CROWDS_LOAD && station.floor.use_of_air(now) >= CROWDS_AIR;
-        let is_busy = is_busy && (crowd >= CARRIERS_CROWD || !station.role.is_carrier());
+        let is_busy = is_busy && (crowd >= BUSY_CROWD || !(station.role.is_carrier() || timing.is_quick()));
         let would_collide = crowd >= COLLIDING_CROWD && (timing.frame() * crowd >= CROWDS_FRAMES || is_busy);
         let is_thrifty = Self::pause_for_duty(crowd, duty, now, timing) >= THRIFTY_FROM;
         let is_dear = is_thrifty || duty.time_to_earn(plain_call(timing)) * crowd >= LONGEST_PAUSE;

@@ -43,6 +43,7 @@ impl Parent {
     }
 
     /// Where cells overlap, only the `speaker` is sure to hear the call. Another's burst would idle the whole cell if that missed it.
+    /// On a quick modem that costs no more than the exchange in which it would ask again.
     pub(super) fn keep_bursts_for(
         &self,
         speaker: Option<Seat>,
@@ -50,7 +51,7 @@ impl Parent {
         claims: &mut [Claim],
         station: &Station,
     ) {
-        if self.pace.replies && station.is_amid_rivals() {
+        if self.pace.replies && station.is_amid_rivals() && !station.timing.is_quick() {
             let others = seats.iter().zip(claims).filter(|(seat, it)| Some(**seat) != speaker && !it.has_urgent_turn());
             others.for_each(|(_, claim)| claim.turn_bytes = claim.turn_bytes.min(station.timing.frame_bytes));
         }

@@ -91,8 +91,9 @@ pub struct Room {
 pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option<Grant>> {
     let mut order = Vec::from_iter(0..claims.len());
     order.sort_by_key(|&index| match claims[index] {
-        claim if claim.rank == Rank::Urgent => (false, claim.due),
-        claim => (true, claim.place()),
+        // A lookup goes to many children at once, and would fill several calls.
+        claim if claim.rank == Rank::Urgent => (false, !claim.has_task(), claim.due),
+        claim => (true, true, claim.place()),
     });
     let longest_lent =
         Size::at_most(timing.bytes_of_turn(LONGEST_LENT.min(room.round.saturating_sub(room.guard)))).bytes();
@@ -127,7 +128,8 @@ pub fn schedule(claims: &[Claim], mut room: Room, timing: &Timing) -> Vec<Option
         let backlogs = Vec::from_iter(urgent.iter().copied().filter(|&index| claims[index].has_urgent_turn()));
         room.lengthen(&backlogs, claims, &mut grants, timing);
         // The next step of what is urgent waits for this round to end. Even so, it leaves the others a frame.
-        let for_others = if has_room { BESIDE_URGENT } else { Duration::ZERO };
+        let calls_are_cheap = room.short.is_some() && timing.is_quick();
+        let for_others = if has_room && !calls_are_cheap { BESIDE_URGENT } else { Duration::ZERO };
         let waiting =
             (0..claims.len()).filter(|&index| claims[index].turn_bytes > 0 && !claims[index].has_urgent_turn());
         let bytes = match waiting.min_by_key(|&index| claims[index].place()) {
@@ -373,6 +375,22 @@ mod tests {
         let task = Claim { rank: Rank::Urgent, data_bytes: 180, is_awaited: true, ..claim(Rank::OnlyCopy, 1, 56) };
         let grants = Vec::from_iter(schedule(&[task; 40], ROOM, &LORA).into_iter().flatten());
         assert_eq!((grants[0].data_bytes, grants.len()), (180, 3));
+    }
+
+    #[test]
+    fn a_task_passes_the_lookups_that_would_fill_the_call() {
+        let urgent = |due_s, data_bytes| Claim { data_bytes, ..claim(Rank::Urgent, due_s, 0) };
+        let mut claims = vec![urgent(1, 50); 9];
+        claims.push(urgent(2, 180));
+        assert_eq!(schedule(&claims, ROOM, &LORA)[9].map(|grant| grant.data_bytes), Some(180));
+    }
+
+    #[test]
+    fn a_short_round_on_a_quick_modem_leaves_readings_one_frame_beside_a_task() {
+        let quick = Timing { empty: Duration::from_micros(4560), byte: Duration::from_micros(160), ..LORA };
+        let claims = [claim(Rank::Urgent, 2, 200), claim(Rank::Normal, 1, 4000)];
+        let grants = schedule(&claims, Room { short: Some(0), ..ROOM }, &quick);
+        assert_eq!(grants[1].and_then(|grant| grant.turn).map(Size::bytes), Some(240));
     }
 
     #[test]

@@ -108,8 +108,8 @@ impl Parent {
         if !call.terms.books && bytes <= station.timing.frame_bytes - OVERHEAD_BYTES {
             return None;
         }
-        // A backlog holds up nobody whose data fits in one call.
-        waiting.sort_by_key(|(_, claim)| (claim.data_bytes > room, claim.rank != Rank::Urgent, claim.due));
+        // After tasks, a backlog holds up nobody whose data fits in one call.
+        waiting.sort_by_key(|(_, it)| (!it.has_task(), it.data_bytes > room, it.rank != Rank::Urgent, it.due));
         for (seat, claim) in waiting {
             let overhead = claim.entry_bytes + claim.data_entry_bytes;
             let data_bytes = claim.data_bytes.min(room.saturating_sub(overhead));
@@ -120,7 +120,10 @@ impl Parent {
             let member = &mut self.members[usize::from(seat)];
             call.entries.push(member.serve(seat, claim, Grant { data_bytes, turn: None }, &Lane::ALL, now).0);
             let acknowledging = Asked { due: now, rank: claim.rank, bytes: ACKNOWLEDGING_TURN, is_lent: false };
-            let mut asked = member.asked.filter(|asked| asked.due <= now).unwrap_or(acknowledging);
+            // The acknowledgement of a task is urgent, and a backlog that shared its turn would be too.
+            let can_share =
+                |asked: &Asked| call.terms.books || claim.rank != Rank::Urgent || asked.rank == Rank::Urgent;
+            let mut asked = member.asked.filter(|asked| asked.due <= now && can_share(asked)).unwrap_or(acknowledging);
             if !call.terms.books {
                 let bytes =
                     (asked.bytes.max(FRAME_OVERHEAD + RIDER_BYTES) + SIGNALS_BYTES).min(station.timing.frame_bytes);

@@ -57,3 +57,30 @@ fn a_long_chain_carries_over_a_tenth_of_the_rate() {
     mesh.flood(8, 7, Lane::Normal);
     within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.1..);
 }
+
+#[test]
+fn a_run_of_tasks_crosses_a_chain_against_a_backlog_in_about_twice_its_usual_time() {
+    let [idle, full] = [false, true].map(|has_backlog| {
+        let mut mesh = chain(6, 0.02);
+        (1..5).for_each(|node| _ = mesh.nodes[node].relays.insert(node - 1, node + 1));
+        has_backlog.then(|| (1..6).for_each(|node| mesh.flood(node, node - 1, Lane::Normal)));
+        let mut waited = 0.0;
+        for run in 1..=10 {
+            mesh.run_until(mesh.seconds() + 20.0);
+            mesh.send(0, 1, Lane::Urgent, 300, 10);
+            while mesh.nodes[5].waits(Lane::Urgent).len() < 10 * run {
+                mesh.run_until(mesh.seconds() + 0.1);
+                waited += 0.1;
+            }
+        }
+        waited / 10.0
+    });
+    within("times as long", full / idle, ..2.1);
+}
+
+#[test]
+fn a_chain_of_quick_modems_passes_backlogs_on_in_whole_bursts() {
+    let mut mesh = chain(6, 0.02);
+    mesh.flood(5, 4, Lane::Normal);
+    within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.125..);
+}
