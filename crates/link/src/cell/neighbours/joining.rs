@@ -48,7 +48,7 @@ impl Cell {
         let is_busy = if is_alone { floor.is_contended(now) } else { floor.was_contended(now) };
         let is_untimely = is_busy || depth == CUT_OFF && now < self.neighbours.expects_route_until;
         let is_content = depth != CUT_OFF && !lacks_second_disk;
-        let is_a_bridge = |it: &Neighbour| depth != CUT_OFF && source.offers_another_post(&it.banner);
+        let is_a_bridge = |it: &Neighbour| self.depth != CUT_OFF && source.offers_another_post(&it.banner);
         let is_needless = |it: &Neighbour| is_content && !source.is_worth_a_meeting(it.party.node, &it.banner);
         let is_stranded = |it: &Neighbour| it.depth == CUT_OFF && self.station.role == Role::Post;
         let uplink = self.meetings.keys().filter_map(|node| self.neighbours.all.get(node));
