@@ -228,6 +228,7 @@ impl Station {
         let was_held = now < until + airtime && until + LAG / 2 < now + own && !self.timing.is_erratic();
         was_held.then(|| {
             self.sending_until = now + own;
+            self.count_busy(now + own, own);
             self.floor.reserve(cell, now, now + own + follows);
             (until, now + own - until)
         })

@@ -89,7 +89,8 @@ impl Parent {
         let (now, (_, mut call)) = (station.now, self.tail.take()?);
         call.counter = self.counter.wrapping_add(1);
         call.terms = Terms { tail: Level::at_least(call.terms.tail.get() - 1), is_behind: true, ..call.terms };
-        let affords = duty.allowed(station.timing.frame())[Lane::Normal as usize] <= now;
+        let affords = duty.allowed(station.timing.frame())[Lane::Normal as usize] <= now
+            && station.has_room_for(station.timing.frame_bytes);
         let mut room = station.timing.frame_bytes
             - CallSeal::OVERHEAD
             - call.to_bytes().len()
