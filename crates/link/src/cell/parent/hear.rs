@@ -54,10 +54,12 @@ impl Parent {
             self.intake.handle_taken(frame.len());
             let round = self.round.as_ref().filter(|round| round.seats.last() == Some(&seat));
             let last_turn = round.and_then(|round| round.last_turn).filter(|_| head.is_in_turn && !arrival.goes_on);
+            // A frame that comes before the call has left was held up in its modem.
+            let has_crossed = head.is_in_turn && now < station.sending_until;
             if head.is_in_turn && arrival.is_late {
                 station.handle_late_answer();
             } else if let Some(round) = self.round.as_ref().filter(|round| !round.is_timed && !round.is_lent)
-                && (head.is_in_turn && is_first_try && head.hold < Hold::MAX)
+                && (head.is_in_turn && !has_crossed && is_first_try && head.hold < Hold::MAX)
             {
                 let allowed = station.timing.lag + station.timing.guard();
                 let unused = last_turn.map(|turn| turn.saturating_sub(station.timing.airtime(frame.len())));
@@ -75,7 +77,7 @@ impl Parent {
             if !head.is_in_turn {
                 self.pace.heard_repeat(arrival.skipped);
             }
-            match head.is_in_turn && arrival.is_late {
+            match has_crossed || head.is_in_turn && arrival.is_late {
                 // Its hold is that of an earlier round.
                 true => self.pace.heard(true, now + SYNC),
                 false if last_turn.is_some() => {
@@ -84,7 +86,7 @@ impl Parent {
                 }
                 false => self.follow_hold(head.is_in_turn, head.hold, station),
             }
-            (!arrival.goes_on).then(|| self.end_speech(seat, station));
+            (!arrival.goes_on && !has_crossed).then(|| self.end_speech(seat, station));
             return Some(arrival);
         }
         if !is_repeat && self.disowned.names.len() < MOST_DISOWNED {
