@@ -202,7 +202,6 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(seed: u64) -> Self {
-        let seed = seed + 1000 * std::env::var("SEED").map_or(0, |it| it.parse::<u64>().unwrap());
         Self {
             air: Air::new(seed),
             nodes: Vec::new(),
@@ -427,25 +426,6 @@ impl Mesh {
                 SocketAddr::V6(_) => unreachable!(),
             });
             self.sent_bytes += bytes.len();
-            if std::env::var_os("TRACE").is_some() {
-                use embermesh_hop::wire::FrameHead;
-                let seal = embermesh_hop::seal::CallSeal::of_kind(&node.credentials.fleet_key(), CALL, 240);
-                let call = seal.open(&mut bytes.clone()).and_then(|it| Call::from_bytes(it).ok());
-                println!(
-                    "T {:.3} n{} r{} {}B {}",
-                    seconds(self.now),
-                    index + 1,
-                    transmit.radio,
-                    bytes.len(),
-                    call.map_or(
-                        FrameHead::parse(&bytes).map_or(format!("kind {:x}", bytes[0]), |h| format!(
-                            "frame to {} turn {} hold {}",
-                            h.to, h.is_in_turn, h.hold
-                        )),
-                        |it| it.to_string()
-                    )
-                );
-            }
             self.sent_datagrams += 1;
             let datagram = Datagram { at: seconds(self.now), from, to, bytes };
             if self.filter.as_mut().is_none_or(|filter| filter(&datagram)) {
@@ -466,17 +446,6 @@ impl Mesh {
 
 impl Node {
     fn check(&mut self, now: f64, event: Event) {
-        if std::env::var_os("TRACE").is_some() {
-            let me = self.credentials.certificate().node;
-            match &event {
-                Event::Up { peer, .. } => println!("T {now:.3} n{me} UP {peer}"),
-                Event::Down { peer } => println!("T {now:.3} n{me} DOWN {peer}"),
-                Event::Record { peer, lane, bytes } => {
-                    println!("T {now:.3} n{me} got {lane:?} {} from {peer}", bytes.len())
-                }
-                _ => {}
-            }
-        }
         match event {
             Event::Up { peer, certificate, cost, .. } => {
                 assert_eq!(certificate.node, peer);
@@ -525,12 +494,6 @@ impl Node {
 #[track_caller]
 pub fn within(what: &str, figure: f64, range: impl std::ops::RangeBounds<f64> + std::fmt::Debug) {
     println!("{what}: {figure:.4}");
-    if std::env::var_os("SOFT").is_some() {
-        if !range.contains(&figure) {
-            println!("   MISS {range:?}");
-        }
-        return;
-    }
     assert!(range.contains(&figure), "{what} is {figure:.4}, outside {range:?}");
 }
 
