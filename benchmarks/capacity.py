@@ -17,7 +17,7 @@ class Cell:
     target: int | None = None
     duty_cycle: float = 1
     driver: str = "sx1262"
-    # A duty cycle is judged over an hour. A quick modem with none settles sooner, and its crowd is slow to simulate.
+    # A cell can hold for half an hour, and fail later.
     sending_s: int = 3600
 
     def scenario(self, sensors: int) -> str:
@@ -52,11 +52,12 @@ until_s = {self.sending_s}
 """
 
 
+# The sizes lie around each cell's limit, except that a larger quick star or camp takes too long to simulate.
 CELLS = [
-    Cell("fsk-50", "star", (750, 900, 1100), target=900, sending_s=1800),
+    Cell("fsk-50", "star", (750, 900, 1100), target=900),
     Cell("fsk-50", "star", (150, 190, 230, 300), target=230, duty_cycle=0.01),
-    Cell("fsk-50", "camp", (300, 400, 500), target=600, sending_s=1800),
-    Cell("fsk-50", "grid", (230, 300, 400, 500), target=500, sending_s=1800),
+    Cell("fsk-50", "camp", (300, 400), target=600),
+    Cell("fsk-50", "grid", (300, 400, 500), target=500),
     Cell("lora-sf7-125", "star", (100, 120, 150, 190), target=150),
     Cell("lora-sf7-125", "star", (100, 120, 150, 190), target=120, duty_cycle=0.1),
     Cell("lora-sf7-125", "star", (10, 12, 15, 20, 24), target=15, duty_cycle=0.01),
@@ -87,14 +88,15 @@ def row(player: Player, cell: Cell) -> str:
         found = side_by_side(lambda seed: shortfall(player, cell, size, seed), player.seeds[:2])
         return ", ".join(dict.fromkeys(filter(None, found)))
 
-    served, beyond = 0, "not tried"
+    served, beyond = 0, ""
     for size, why in zip(cell.sizes, side_by_side(on_two_seeds, cell.sizes)):
         if why:
             beyond = f"{size}: {why}"
             break
         served = size
     figure = f"{served:,}" if served else f"under {cell.sizes[0]}"
-    figure = f"**{figure}**" if served < (cell.target or 0) else figure
+    figure = f"**{figure}**" if beyond and served < (cell.target or 0) else figure
+    figure += "" if beyond else " or more"
     duty = f"{cell.duty_cycle:.0%}" if cell.duty_cycle < 1 else "none"
     return f"| `{cell.preset}` | `{cell.driver}` | {cell.ground} | {duty} | {figure} | {cell.target or ''} | {beyond} |"
 

@@ -21,7 +21,8 @@ was set for 961. **A target that is met in a scenario says nothing of the refere
 - **The first `sector` had no masts.** Its readings' p99 was 47 s against a target of 1 s, and a file of 500 kB never reached all. Contention gave 20 s, and no file either. The
   target's workload has nine parked carriers with a fast radio. With eight masts the p99 is 0.7 s. The scenario was changed after its result was seen, so the table keeps a row with no masts.
 - **The search for a cell's capacity first walked up and down a ladder of sizes.** One camp of 500 took over 14 minutes on a core, and each step waited for the last. Each cell now plays a
-  few fixed sizes at once, and the three large ones send for half an hour.
+  few fixed sizes at once, and the quick camp stops at 400.
+- **Half an hour of readings flatters a cell.** It halved the cost, but a quick grid of 500 passed it, and fails in an hour. All cells send for an hour.
 - **The fault search's own tally calls a refusal or a late second copy "a loss or a wrong answer".** The table names each symptom instead.
 
 ## The figures that left the manual
