@@ -27,9 +27,14 @@ class Mesh:
     figures: Sequence[Figure]
 
 
+def wait_s(record: Record, kind: str, quantile: str) -> float:
+    found = record.summary["kinds"][kind]["real"][quantile]
+    return inf if found["at_least"] else float(found["seconds"])
+
+
 def wait(kind: str, quantile: str, target: float | None = None) -> Figure:
     name = f"{kind}s' {'median' if quantile == 'p50' else quantile} wait, s"
-    return Figure(name, lambda it: it.summary["kinds"][kind]["real"][quantile]["seconds"], target)
+    return Figure(name, lambda it: wait_s(it, kind, quantile), target)
 
 
 def over_floor(kind: str, statistic: str, target: float | None = None) -> Figure:
@@ -43,16 +48,16 @@ def missed(kind: str, target: float | None = None) -> Figure:
 
 
 def last_member(target: float | None) -> Figure:
-    def wait_s(record: Record) -> float:
-        return max(wait_s for row, _, wait_s in record.messages() if row.get("group"))
+    def longest_s(record: Record) -> float:
+        return max(waited_s for row, _, waited_s in record.messages() if row.get("group"))
 
-    return Figure("the last member has it after, s", wait_s, target)
+    return Figure("the last member has it after, s", longest_s, target)
 
 
 def fresh_tasks(record: Record) -> float:
     """The first tasks are issued as the partition heals, and must wait for a route."""
-    tasks = [(due_s, wait_s) for row, due_s, wait_s in record.messages() if row["kind"] == "task"]
-    waits = sorted(wait_s for due_s, wait_s in tasks if due_s >= HEAL_AT_S + 5)
+    tasks = [(due_s, waited_s) for row, due_s, waited_s in record.messages() if row["kind"] == "task"]
+    waits = sorted(waited_s for due_s, waited_s in tasks if due_s >= HEAL_AT_S + 5)
     return waits[len(waits) * 99 // 100]
 
 
@@ -87,7 +92,7 @@ LATE = Figure("messages and reports that miss the 30 s", Record.late, 0)
 DRAIN = Figure("the backlog is in after, s", lambda it: it.summary["backlog_drain_s"])
 FRESH_TASKS = Figure("p99 wait of tasks from 5 s after the heal, s", fresh_tasks, 1)
 BUSIEST = Figure("the busiest radio, %", lambda it: 100 * it.summary["air"]["busiest_radio"], 90)
-LAST_FILE = Figure("the last file is in after, s", lambda it: it.summary["kinds"]["bulk"]["real"]["max"]["seconds"])
+LAST_FILE = Figure("the last file is in after, s", lambda it: wait_s(it, "bulk", "max"))
 MEDIAN_AWAKE = Figure("the median sensor is awake, %", lambda it: median(awake_percents(it)), 10)
 MOST_AWAKE = Figure("the busiest sensor is awake, %", lambda it: max(awake_percents(it)), 35)
 
@@ -117,7 +122,7 @@ PATROLS = [
     Mesh(
         "`patrols`, at 1 Mbit/s",
         shipped("patrols"),
-        [over_floor("reading", "p99", 300), over_floor("task", "p99", 60), bytes_on_air(6), LATE],
+        [over_floor("reading", "p99", 300), over_floor("task", "p99", 60), missed("reading", 0), bytes_on_air(6), LATE],
     ),
     Mesh(
         "`modem-patrols`, at 50 kbit/s",
@@ -136,7 +141,7 @@ FAILURES = [
     Mesh(
         "`heal-storm`",
         shipped("heal-storm"),
-        [DRAIN, over_floor("task", "p99"), FRESH_TASKS, bytes_on_air(1.35), BUSIEST, LATE],
+        [DRAIN, missed("reading", 0), over_floor("task", "p99"), FRESH_TASKS, bytes_on_air(1.35), BUSIEST, LATE],
     ),
     Mesh("`copy-pressure`", shipped("copy-pressure"), [missed("reading", 0), bytes_on_air(None), LATE]),
     Mesh("`flapping`", shipped("flapping"), [LAST_FILE, over_floor("task", "p99", 2), LATE]),
@@ -173,11 +178,12 @@ def rows(mesh: Mesh, runs: Sequence[tuple[list[float], set[str]]]) -> list[str]:
     cells = []
     for figure, values in zip(mesh.figures, zip(*(values for values, _ in runs))):
         target = figure.target
-        shown = (median(values), max(values))
+        shown = (median(values), max(values)) if len(runs) > 1 else values
         marked = (f"**{rounded(it)}**" if target is not None and it > target else rounded(it) for it in shown)
         cells.append([figure.name, *marked, "" if target is None else f"{target:,}"])
     for how in sorted(set.union(*(broken for _, broken in runs))):
-        cells.append([f"runs that break a promise: {how}", "", f"**{sum(how in it for _, it in runs)}**", "0"])
+        count = f"**{sum(how in broken for _, broken in runs)}**"
+        cells.append([f"runs that break a promise: {how}", *([""] if len(runs) > 1 else []), count, "0"])
     return [f"| {' | '.join([name, *rest])} |" for name, rest in zip([mesh.name] + [""] * len(cells), cells)]
 
 
@@ -186,8 +192,9 @@ def measure(player: Player, mesh: Mesh, seed: int, *how: object) -> tuple[list[f
         return [figure.of(record) for figure in mesh.figures], record.broken()
 
 
-def table(blocks: Sequence[list[str]]) -> str:
-    head = ["| scenario | figure | median | worst | target |", "| --- " * 5 + "|"]
+def table(blocks: Sequence[list[str]], runs: int) -> str:
+    columns = ["scenario", "figure", *(["median", "worst"] if runs > 1 else ["measured"]), "target"]
+    head = [f"| {' | '.join(columns)} |", "| --- " * len(columns) + "|"]
     return "\n".join(head + [row for block in blocks for row in block])
 
 
@@ -195,9 +202,9 @@ def simulated(player: Player, meshes: Sequence[Mesh]) -> str:
     def block(mesh: Mesh) -> list[str]:
         return rows(mesh, side_by_side(lambda seed: measure(player, mesh, seed), player.seeds))
 
-    return table(side_by_side(block, meshes))
+    return table(side_by_side(block, meshes), len(player.seeds))
 
 
 def alone(player: Player, meshes: Sequence[Mesh], *how: object) -> str:
     """Plays each once, with the whole machine."""
-    return table([rows(mesh, [measure(player, mesh, player.seeds[0], *how)]) for mesh in meshes])
+    return table([rows(mesh, [measure(player, mesh, player.seeds[0], *how)]) for mesh in meshes], runs=1)
