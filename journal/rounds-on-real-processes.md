@@ -37,6 +37,27 @@ Two posts have two sensors each, and one sensor of each comes into earshot of th
 
 Letting any wanted meeting through on a busy channel also mended the first. It changed more meshes than it had to, so only a way to a post that is out of reach passes.
 
+## A valley of RNodes
+
+An RNode counts down a random wait only while the channel is quiet, and waits twice as long once it has sent for 7% of the time. With that in the radio
+model (`experiments/rnode-backoff.patch`), the simulator gave what the stand-ins give. These are mean waits in the valley of `experiments/modem_valley.py`, over 24 seeds
+that were not tuned on. Contention had 70 s and 88 s, on eight other seeds.
+
+| change | in the first two minutes | from 20 s before the jam |
+| --- | --- | --- |
+| none | 34 s | 28 s |
+| A child may send a whole frame in any turn, since the guard holds one. | 26 s | 25 s |
+| and slots and holds allow for a tenth of the jitter, in place of none | 23 s | 24 s |
+
+A camp of 44 with 400 ms of jitter passed 90% of the air at its start, on seven seeds of eight. What the modems already hold fills any short rest. With
+half as much rest again for each datagram heard, none of twelve does. That made no clear difference to the valley. A grid of 30 was slower on six seeds, 23 s against 11 s once settled.
+
+**The valley still misses the 90 s on RNodes, in most runs.** Each exchange waits for about 0.7 s in two modems, and the post's eight neighbours are mostly hidden from
+each other. So its steady load is over half of what it can carry, and a backlog drains slowly. One run in twelve stays behind for several minutes.
+
 ## What failed
 
 - **Giving the objects the air that datagrams leave, and not what reservations leave.** Groups' files in *audit* took 93 s against 95 s, and those in *mixed* 22 s against 21 s.
+- **On RNodes,** each on 16 seeds against 28 s and 30 s: offers and data in every first try (30 s, 32 s), ignoring other cells' rounds (32 s, 33 s), half the guard (32 s, 36 s),
+  longer lulls (31 s, 27 s), no standby (28 s, 37 s), and waiting longer for an answer after each datagram that is heard meanwhile (35 s, 33 s). Forgetting late answers more slowly gained
+  a tenth on those seeds, and nothing on others.

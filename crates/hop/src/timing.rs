@@ -82,10 +82,10 @@ impl Timing {
         2 * self.guard() > 5 * self.airtime(USUAL_FRAME_BYTES)
     }
 
-    /// What is allowed for jitter where others are only asked to keep quiet. On an erratic modem that is nothing, since what
+    /// What is allowed for jitter where others are only asked to keep quiet. On an erratic modem that is little, since what
     /// they have already handed over would fill the silence anyway.
     pub fn margin(&self) -> Duration {
-        if self.is_erratic() { Duration::ZERO } else { self.guard() }
+        if self.is_erratic() { self.guard() / 10 } else { self.guard() }
     }
 
     /// The airtime of a turn whose frames are this long in all. All but the last are full.

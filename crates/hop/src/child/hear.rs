@@ -10,7 +10,7 @@ use super::need::RECEIPT_BYTES;
 use super::{Asking, Child, Event, Turn};
 use crate::lane::Lane;
 use crate::station::Station;
-use crate::wire::{Answer, Call, Entry, Level, Rank, Welcome};
+use crate::wire::{Answer, Call, Entry, KNOCK_BYTES, Level, Rank, Welcome};
 
 /// After a wrong short tag it takes none for this long, which leaves a forger one guess in 65,536 for each such time.
 const WARY_FOR: Duration = Duration::from_secs(3600);
@@ -78,9 +78,11 @@ impl Child {
                 self.emptied_at = self.acknowledged_until;
             }
             let round_ends = now + call.round(&station.timing);
+            // An erratic modem's guard holds a frame, and what did not fit would cost two more of its delays. A poll stays short.
+            let is_roomy = station.timing.is_erratic() && size.bytes() > 2 * KNOCK_BYTES;
             self.turn = Some(Turn {
                 at: now + turn.start,
-                bytes: size.bytes(),
+                bytes: size.bytes().max(if is_roomy { station.timing.frame_bytes } else { 0 }),
                 is_begun: false,
                 is_reply: entry.is_some_and(|entry| call.awaits_reply(entry)),
                 is_lent: false,

@@ -13,6 +13,7 @@ mod clocks;
 mod crowds;
 mod custody;
 mod damage;
+mod erratic_modems;
 mod fairness;
 mod final_reports;
 mod first_meetings;

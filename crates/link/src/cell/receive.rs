@@ -37,6 +37,10 @@ impl Cell {
             return self.station.floor.hear_aside(now, airtime);
         }
         self.station.floor.hear(now, airtime);
+        if self.station.timing.is_erratic() {
+            // The neighbours' modems may hold more, which will fill any shorter rest.
+            self.station.floor.rest(now, Instant::ZERO, airtime / 2);
+        }
         self.end_silence();
         if let Some((left_at, delay)) = self.station.notice_delay(airtime) {
             self.parent.handle_delay(delay);
