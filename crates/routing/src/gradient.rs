@@ -12,6 +12,8 @@ use crate::{Hop, cost};
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 /// As a multiple of the first.
 const LONGEST_RETRY: u32 = 8;
+/// In rounds a request waits for turns, and a repeat would only queue behind it.
+const SLOWER_IN_ROUNDS: u32 = 6;
 /// A lost route that a refresh may restore is not retracted for this long, which spares all that lie behind it.
 const MENDED_WITHIN: Duration = Duration::from_millis(300);
 /// On a slow route, those two last as long as these many bytes would take along it, up to a limit.
@@ -176,7 +178,7 @@ impl Gradient {
     }
 
     /// Whether to send a refresh request now, or trust one that is still on its way.
-    pub fn should_request(&mut self, via: NodeId, serial: Serial, now: Instant) -> bool {
+    pub fn should_request(&mut self, via: NodeId, serial: Serial, is_in_rounds: bool, now: Instant) -> bool {
         let is_alive =
             |last: &Request| now - last.at < last.patience && self.candidates.iter().any(|one| one.via == last.via);
         let covered = self.last_refresh.is_some_and(|last| !serial.is_after(last.serial) && is_alive(&last));
@@ -184,6 +186,7 @@ impl Gradient {
             let repeated = self.last_refresh.filter(|last| (last.serial, last.via) == (serial, via));
             let way = self.candidates.iter().find(|one| one.via == via);
             let first = way.map_or(FIRST_RETRY, |way| way.time_for(RETRY_BYTES, FIRST_RETRY));
+            let first = if is_in_rounds { first * SLOWER_IN_ROUNDS } else { first };
             let patience = repeated.map_or(first, |last| (first * LONGEST_RETRY).min(2 * last.patience));
             self.last_refresh = Some(Request { serial, via, at: now, patience });
         }

@@ -147,7 +147,12 @@ impl ModemEngine for Cell {
                 peer,
                 role: met.map_or(neighbour.role, |met| met.certificate.role),
                 banner: &neighbour.banner,
-                cost: self.cost_to(peer),
+                cost: match (met, neighbour.role) {
+                    (None, Role::Sensor) => {
+                        clean_cost(&self.station.timing).saturating_mul(neighbour.likely_hops().into())
+                    }
+                    _ => self.cost_to(peer),
+                },
                 is_met_unasked: crowd <= FEW,
                 is_fresh: neighbour.is_fresh(now),
                 round: self.station.timing.frame() * MEETING_FRAMES * crowd,

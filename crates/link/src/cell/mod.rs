@@ -80,6 +80,8 @@ pub struct Cell {
     /// Its last datagram with data was a frame, and not a call.
     has_spent_as_child: bool,
     joins_reviewed_at: Instant,
+    /// The hub that it began to join while it had no route.
+    queued_at: Option<NodeId>,
     /// When its depth last rose.
     worsened_at: Instant,
     rolled_at: Instant,
@@ -140,6 +142,7 @@ impl Cell {
             was_cramped: false,
             has_spent_as_child: false,
             joins_reviewed_at: now,
+            queued_at: None,
             worsened_at: now,
             rolled_at: now,
             heard_at: now,

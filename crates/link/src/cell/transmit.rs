@@ -66,6 +66,7 @@ impl Cell {
     pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
         self.follow_distance(source.distance(), duty);
         self.review_joins(duty, source);
+        self.await_hub(source);
         self.keep_hours();
         self.station.await_room();
         self.station.crowd = self.crowd();

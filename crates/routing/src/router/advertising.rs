@@ -1,12 +1,12 @@
 //! Keeping the gradients: hearing adverts, selecting routes, and telling the neighbours what has changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
-use super::Router;
+use super::{Neighbour, Router};
 use crate::cost;
 use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Serial};
 use crate::gradient::{Candidate, Gradient};
@@ -48,7 +48,7 @@ impl Router {
             gradient.refresh_owed.push((from, serial));
             let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
             if let Some(selected) = gradient.selected.filter(behind)
-                && gradient.should_request(selected.via, serial, self.now)
+                && gradient.should_request(selected.via, serial, is_in_rounds(&self.neighbours, selected.via), self.now)
             {
                 self.request_serial(selected.via, destination, serial);
             }
@@ -153,19 +153,18 @@ impl Router {
         let gradient = self.gradients.get_mut(destination)?;
         let bar = |gradient: &Gradient| gradient.selected.map(|selected| cost::bar(selected.distance().cost));
         let (had_route, old_bar) = (gradient.selected.is_some(), bar(gradient));
-        let next = gradient.selected.and_then(|selected| self.neighbours.get(&selected.via));
-        gradient.is_in_rounds = gradient.role == Role::Post && next.is_some_and(|one| one.pace.is_in_rounds);
+        gradient.is_in_rounds = gradient.role == Role::Post
+            && gradient.selected.is_some_and(|next| is_in_rounds(&self.neighbours, next.via));
         gradient.select(now);
         let has_new_bar = old_bar.zip(bar(gradient)).is_some_and(|(old, new)| old != new);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
         if is_replaceable && gradient.starved().is_some() {
             self.done_without.insert(destination);
         }
-        let request = gradient
-            .starved()
-            .filter(|_| !is_replaceable)
-            .or(gradient.stranded_request())
-            .filter(|&(via, serial)| gradient.should_request(via, serial, now));
+        let request =
+            gradient.starved().filter(|_| !is_replaceable).or(gradient.stranded_request()).filter(|&(via, serial)| {
+                gradient.should_request(via, serial, is_in_rounds(&self.neighbours, via), now)
+            });
         self.reviews.extend(gradient.review_at(now).map(|at| (at, destination)));
         if let Some((via, serial)) = request {
             self.request_serial(via, destination, serial);
@@ -277,6 +276,10 @@ impl Router {
             Some(Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS })
         }
     }
+}
+
+fn is_in_rounds(neighbours: &BTreeMap<NodeId, Neighbour>, peer: NodeId) -> bool {
+    neighbours.get(&peer).is_some_and(|one| one.pace.is_in_rounds)
 }
 
 /// Whether news may wait for more to share its frame. What a message may be waiting for, or be misled by, may not.

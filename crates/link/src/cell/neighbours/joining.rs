@@ -26,6 +26,9 @@ const SPARE_UNTIL: f32 = 0.4;
 const SAVED_PART: Depth = 4;
 /// In frames.
 const SHORTCUTS_APART: u32 = 32;
+/// In frames. A sensor in a hub's queue gives way for the first of these at a time, while the hub has been heard within the second.
+const QUEUES_STEP: u32 = 4;
+const QUEUE_MOVES_WITHIN: u32 = 200;
 /// A join that has been put off is considered again after this long.
 const REVIEW: Duration = Duration::from_secs(10);
 
@@ -122,6 +125,18 @@ impl Cell {
                 * (1 << opened().count().min(MOST_DOUBLINGS.into()))
     }
 
+    /// When a hub returns to a crowd, the first to join it offer routes to all the others. What those then sent through each
+    /// other would drown their own joins. So a sensor in the hub's queue begins nothing with another, except for a second disk.
+    pub(in crate::cell) fn await_hub(&mut self, source: &mut dyn Outbound) {
+        let (now, frame) = (self.station.now, self.station.timing.frame());
+        self.queued_at.take_if(|hub| self.children.get(hub).is_none_or(Child::is_met));
+        let hub = self.queued_at.and_then(|hub| self.neighbours.all.get(&hub));
+        let is_queued = hub.is_some_and(|hub| hub.depth != CUT_OFF && now < hub.heard_at + frame * QUEUE_MOVES_WITHIN);
+        if is_queued && !self.meetings.is_empty() && self.neighbours.are_dense() && !source.lacks_second_disk() {
+            self.station.give_way(frame * QUEUES_STEP);
+        }
+    }
+
     /// Notes that a join or a meeting has failed.
     pub(in crate::cell) fn shun(&mut self, node: NodeId) {
         if let Some(neighbour) = self.neighbours.all.get_mut(&node) {
@@ -168,6 +183,8 @@ impl Cell {
             self.parent.invite(node, certificate.as_deref(), &self.station);
             self.joins_reviewed_at = Instant::min(self.joins_reviewed_at, self.station.now + REVIEW);
         } else {
+            let is_hub = matches!(neighbour.role, Role::Post | Role::Truck);
+            self.queued_at = (is_hub && self.depth == CUT_OFF).then_some(node);
             self.children.insert(node, Child::new(&self.station, neighbour.party, neighbour.role, neighbour.terms));
         }
     }

@@ -91,7 +91,11 @@ impl Neighbour {
 
     /// The same for choosing whom to meet. The neighbour that seems nearest to a post is often at the end of a faint link.
     pub fn likely_depth(&self) -> Depth {
-        self.depth.saturating_add(self.reception.likely_hops() + u8::from(self.terms.is_overworked))
+        self.depth.saturating_add(self.likely_hops())
+    }
+
+    pub fn likely_hops(&self) -> u8 {
+        self.reception.likely_hops() + u8::from(self.terms.is_overworked)
     }
 
     /// How many clear hops the link to it is worth.
