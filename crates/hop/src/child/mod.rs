@@ -35,8 +35,9 @@ use crate::handshake::{Dialect, Known, Offer, Party};
 use crate::lane::Lane;
 use crate::meeting::{Meeting, Trial};
 use crate::station::Station;
+use crate::timing::NEVER;
 use crate::vigil::Vigil;
-use crate::wire::{CertificateName, Handle, Rank, Seat, ShortTag, Terms};
+use crate::wire::{CertificateName, Handle, Level, Rank, Seat, ShortTag, Terms};
 
 /// Where calls are close together, one or two that are lost say nothing of the parent.
 const LEAST_SILENCE: Duration = Duration::from_secs(8);
@@ -259,6 +260,27 @@ impl Child {
 
     /// Call it after any other call, and when it says.
     pub fn poll(&mut self, station: &mut Station, host: &mut impl Host) -> Step {
+        let forgets_at = self.forget_wait(station.now);
+        match self.step(station, host) {
+            Step::WaitUntil(at) => Step::WaitUntil(at.min(forgets_at)),
+            sent => sent,
+        }
+    }
+
+    /// A carrier that has stopped calling has likely gone, however long its queue was. Returns when to look again.
+    fn forget_wait(&mut self, now: Instant) -> Instant {
+        if !self.parents_role.is_carrier() || self.terms.wait().is_zero() || !self.is_met() {
+            return NEVER;
+        }
+        let at = self.vigil.heard_at + self.vigil.usual_silence + 2 * self.terms.pace();
+        if now < at {
+            return at;
+        }
+        self.terms.wait = Level::default();
+        NEVER
+    }
+
+    fn step(&mut self, station: &mut Station, host: &mut impl Host) -> Step {
         self.pull_what_is_due(station, host);
         match self.turn {
             Some(turn) if station.now < turn.at => Step::WaitUntil(turn.at),
