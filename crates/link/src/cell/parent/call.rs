@@ -209,6 +209,9 @@ impl Parent {
             None => self.time_round(&mut call, if is_full { saving_up } else { pause }, guard, station),
         };
         (!is_urgent).then(|| self.open_gap_to_tasks(&call, station));
+        if !books && claims.iter().any(Claim::has_task) {
+            self.pace.leave_room_for_task(call.round(&timing), station);
+        }
         // On a far link it waits so much longer for a round to end, and a child that did not know would give it up.
         // Amid other cells, a late answer says nothing of distance.
         let is_timed = !station.is_amid_rivals() && call.entries.iter().any(|entry| entry.turn.is_some());

@@ -22,6 +22,8 @@ const EAGER_TRIES: u8 = 2;
 const MOST_DOUBLINGS: u8 = 6;
 /// On a calm channel, longer waits would only put off the news that a child has gone, and with it the mirrors that replace it.
 const CALM_DOUBLINGS: u8 = 3;
+/// So many tries of a task follow each other closely on a busy channel.
+const PRESSED_TRIES: u8 = 6;
 const STARVING_AFTER: Duration = Duration::from_secs(120);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 /// An answer waits no longer than the first for a turn to go with. A reading that has waited for the second will miss the 30 s.
@@ -378,8 +380,9 @@ impl Member {
         let is_whole = given.asked.is_lent || can_be_cut && self.vigil.failures == 0;
         let bytes = if is_whole { bytes } else { bytes.min(station.timing.frame_bytes) };
         let mut asked = Asked { bytes, ..given.asked };
+        let is_pressed = self.meeting.as_ref().is_some_and(|it| it.is_pressed());
         // Only a turn can tell what became of a task, and one that is for readings may be held back.
-        if asked.rank != Rank::Urgent && !asked.is_lent && self.meeting.as_ref().is_some_and(|it| it.is_pressed()) {
+        if asked.rank != Rank::Urgent && !asked.is_lent && is_pressed {
             (asked.rank, asked.bytes) = (Rank::Urgent, ACKNOWLEDGING_TURN);
         }
         self.asked = Some(asked);
@@ -393,6 +396,11 @@ impl Member {
             // The child is likely amid another cell's exchange, which a call at once would only spoil.
             let usual = station.timing.frame() * 2 * u32::from(self.vigil.failures.min(EAGER_TRIES + 1));
             self.rests_until = self.rests_until.max(station.now + usual.mul_f32(station.dice.random_range(0.25..1.5)));
+        }
+        let is_busy = station.floor.is_contended(station.now) && !station.timing.is_quick();
+        if is_pressed && replies && is_busy && pause.is_zero() && self.vigil.failures <= PRESSED_TRIES {
+            // A busy floor already makes a task wait for seconds.
+            self.rests_until = station.now + station.timing.frame().mul_f32(station.dice.random());
         }
         // A call with a little data is likelier to have been lost than its short acknowledgement. A short entry is simply repeated.
         // Much data is cheaper to ask after.

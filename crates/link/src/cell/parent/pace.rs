@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, Role};
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::{SYNC, Timing, steps_in};
 use embermesh_hop::wire::{Level, PLAIN_CALL_BYTES, Terms};
@@ -40,6 +40,8 @@ const LONGEST_ROUND: Duration = Duration::from_secs(6);
 const LONGEST_GAP: Duration = Duration::from_millis(1700);
 /// The gap after a round is so many slots at least.
 const LEAST_GAP: u32 = 2;
+/// In frames, a few tries at passing a task on.
+const TASKS_HOP: u32 = 8;
 /// At best, one slot in about this many brings a knock.
 const SLOTS_A_KNOCK: u32 = 3;
 
@@ -53,6 +55,8 @@ pub struct Pace {
     /// The longest that a claim has lately waited, and when that was.
     longest_wait: (Duration, Instant),
     gap: u32,
+    /// It gives no turns for readings before then.
+    pub yields_until: Instant,
     /// The pause that its duty cycle asked for at the last call.
     pub for_duty: Duration,
     pub was_frugal: bool,
@@ -193,6 +197,13 @@ impl Pace {
         slots
     }
 
+    /// A task goes down in a `round`. On a slow and busy channel, a post's rounds would leave a relay no time to pass it on.
+    pub fn leave_room_for_task(&mut self, round: Duration, station: &Station) {
+        if station.role == Role::Post && station.is_amid_rivals() && !station.timing.is_quick() {
+            self.yields_until = station.now + round + station.timing.frame() * TASKS_HOP;
+        }
+    }
+
     /// What is urgent waits only for the least of the gap that has been planned.
     pub fn let_urgent_pass(&mut self, timing: &Timing) {
         let urgent = &mut self.after_round[Lane::Urgent as usize];
@@ -202,7 +213,8 @@ impl Pace {
     /// A turn that has failed cuts the gap short too, if its reading has its `last_chance` before then.
     pub fn end_round(&mut self, at: Instant, last_chance: Instant) {
         let [urgent, normal] = self.after_round.map(|gap| at + gap);
-        self.free_at = [urgent, if self.is_behind { normal } else { last_chance.clamp(urgent, normal) }];
+        let normal = if self.is_behind { normal } else { last_chance.clamp(urgent, normal) };
+        self.free_at = [urgent, normal.max(self.yields_until)];
     }
 }
 

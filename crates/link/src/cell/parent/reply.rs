@@ -39,7 +39,8 @@ impl Parent {
         let is_due = member.due().into_iter().any(|due| due <= now);
         let awaits_gap = (member.asked.is_some() || self.is_closing && member.owed.is_none())
             && now < self.pace.free_at[Lane::Urgent as usize];
-        (is_due && !awaits_gap && !station.floor.is_held(now)).then_some(self.pace.synced_at)
+        let yields = now < self.pace.yields_until && now < member.due()[Lane::Urgent as usize];
+        (is_due && !yields && !awaits_gap && !station.floor.is_held(now)).then_some(self.pace.synced_at)
     }
 
     /// Where cells overlap, only the `speaker` is sure to hear the call. Another's burst would idle the whole cell if that missed it.
