@@ -64,7 +64,9 @@ impl Room {
         let short = timing.stride().max(LAG / 2) * frames;
         let has_burst = claims.iter().any(|claim| claim.turn_bytes > 2 * timing.frame_bytes);
         let at_post = (timing.stride() * POSTS_BURST).max(LAG / 2 * SHORT_ROUND);
-        let short = if has_burst && station.role == Role::Post { short.min(at_post) } else { short };
+        // Where cells take turns, a shorter burst would only slow their chain.
+        let short =
+            if has_burst && station.role == Role::Post && !hears_bursts(station) { short.min(at_post) } else { short };
         self.round = self.round.min(short.max(2 * pause) + 4 * self.guard);
     }
 
