@@ -53,7 +53,7 @@ def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
     assert (events.count("accepted"), events.count("delivered")) == (5, 5)
 
 
-@pytest.mark.parametrize("seed", [5000002579, 5000900144, 5000901135, 5010000594])
+@pytest.mark.parametrize("seed", [5000002579, 5030001424, 5000900144, 5000901135, 5010000594])
 def test_a_mesh_at_one_percent_drains_under_rounds(seed):
     done = play(BINARY, "sim", "--replay", seed)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -123,8 +123,9 @@ impl Talk {
         // Lookups go in the urgent lane, and would keep the other from ever saving up for a frame.
         let last = self.allowances.get(air.radio).filter(|_| self.is_in_a_slow_crowd(air));
         let ease = last.map_or(1.0, |last| last.ease.max(LEAST_EASE));
-        let pressing =
-            purse(pressing_share, air.rationed_to.map_or(ease, |share| share / 8.0 / pressing_share as f32).min(1.0));
+        let mut pressing = purse(pressing_share, if air.rationed_to.is_some() { 1.0 } else { ease.min(1.0) });
+        // The least share would be a quarter of what a duty cycle of 1% earns, and the answers take as much from each relay.
+        pressing.share = pressing.share.min(air.rationed_to.map_or(MOST_SHARE, |share| f64::from(share) / 8.0));
         let mut sampled =
             Allowance { air, met, heard, ease: 1.0, sampled_at: now, usual: purse(idle_share, air.free), pressing };
         let Some(last) = self.allowances.get_mut(air.radio) else { return self.allowances.push(sampled) };
