@@ -1006,6 +1006,7 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | `what_a_driver_adds…` | It pads to 31 bytes, since no call is short enough for KISS to pad. | Yes, with the same limits. |
 | `only_the_normal_lane…` | It begins at 200 s, since at 60 s a probe gave the reading a ride. | Yes. |
 | those that told frames by their first byte | They count calls with entries too. | Yes. |
+| the node's `sensors_on_modems_learn_their_island…` | It asks for the route from node 4 to node 2, and not back, since a relay is now told of those behind it. | Yes. Only a table of the island gives that route. |
 | `planner.rs` | Its counts of sensors are those at which rounds keep up and fall behind in the simulator. | Yes. |
 | `test_mixed_radios.py` | A modem meets this release. With 0.5.0, the IP radios must hold beside a modem that cannot meet. `test_modem_upgrade.py` plays the rest. | Yes. |
 

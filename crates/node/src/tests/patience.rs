@@ -135,9 +135,10 @@ fn a_relay_that_a_flow_has_left_waits_for_its_receipt_without_suspicion() {
 fn sensors_on_modems_learn_their_island_only_once_they_have_lost_the_post_and_met_a_carrier() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, embermesh_bundle::Role::Drone], &[(1, 2), (2, 3), (3, 4)]);
     mesh.refit(RadioSpec::modem(50_000, 240, Duration::from_millis(2)));
+    // A relay is told of those behind it anyway, so the far end is asked for its way to the relay.
     let knows_it = |mesh: &mut Mesh| {
-        let router = &mesh.core(2).common().router;
-        (router.route(NodeId(4)).is_some(), router.knows_whole_island())
+        let has_route = mesh.core(4).common().router.route(NodeId(2)).is_some();
+        (has_route, mesh.core(2).common().router.knows_whole_island())
     };
     mesh.run_for(60);
     assert_eq!(knows_it(&mut mesh), (false, false));
