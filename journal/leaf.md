@@ -34,8 +34,12 @@ It was tuned on the first 4,000 seeds from 20,000,000,000. [The figures](../docs
 
 | seed | what happens | a way to mend it |
 | --- | --- | --- |
-| 20000100240, and seven more | A former parent keeps its spare. The post held back the receipt, and then gave it only to the leaf. | Have a relay ask about a parted leaf's spares, or the leaf pass a signed receipt on. |
 | 20000101159 | More tasks are in doubt than the leaf has memory for, so their giver offers the rest for ever. In 20000101671, which has that symptom too, the leaf has burnt and a meeting between two nodes begins again. | Refuse offers of tasks that follow a held one, so that the giver backs off. |
+
+In seed 20000100240 a former parent kept its spare. We thought that it did so for good, but the post was holding back the receipt for a fifth of the leaf's patience, which is 17 minutes.
+A post that answers a leaf now tells the others who brought those pieces too. Shortening the leaf's patience was not tried, since every leaf would pay for more receipts.
+
+In seed 20000301298 a stale copy of a task that had run reached the erased leaf. Its issuer said that it was over, and the application was told that it was skipped. It is now told nothing.
 
 In seed 20000103420 the leaf was erased and then its issuer, whose new tasks never ran. The first guess was that the leaf asks about only one start's tasks. A trace showed
 that they rightly waited behind an old task in doubt. The leaf had named that task once, just before the issuer lost its disk, so no operator could see what to cancel.

@@ -139,6 +139,14 @@ impl Inbox {
                     self.skip(store, flow, &tasks, is_in_doubt).map_err(|_| now + STALL)?;
                     (index, first_held) = (0, None);
                 }
+                Turn::HasEnded => {
+                    let ended =
+                        store.amend(|books, now| books.ledger_mut(id.flow, now).tally.in_doubt.insert_one(id.seq));
+                    ended.map_err(|_| now + STALL)?;
+                    self.waiting.remove(index);
+                    self.news.flows.push(id.flow);
+                    (index, first_held) = (0, None);
+                }
                 Turn::Waits { flow, tasks, most, needs_word } => {
                     deadline = deadline.min(now + most.min(Duration::from_millis(left_ms)));
                     first_held.get_or_insert((id, flow, tasks, needs_word));

@@ -44,6 +44,8 @@ pub enum Turn {
         tasks: Ranges,
         is_in_doubt: bool,
     },
+    /// Its issuer knows how it ended. That may have been on flash that is erased, so the application is told nothing.
+    HasEnded,
     /// It waits for these, for no longer than that. Its issuer's word may end the wait sooner.
     Waits {
         flow: FlowId,
@@ -110,14 +112,16 @@ impl Task {
             issuer.map(|it| it.start).filter(|&last| last != flow.epoch && self.earlier_starts().all(|it| it != last));
         let is_vouched =
             word.is_some_and(|it| it.voucher.may_run.contains(seq) && it.query.last_run == issuer.map(|it| it.start));
+        let is_over = word.is_some_and(|it| it.hindsight.over.contains(seq));
         let is_overtaken = books.ledger(flow).is_some_and(|it| seq < it.run_below)
-            || word.is_some_and(|it| it.hindsight.over.contains(seq))
             || last.is_some_and(|last| {
                 issuer.is_some_and(|it| it.earlier.contains(&flow.epoch))
                     || !is_vouched && word.is_some_and(|it| it.hindsight.later.contains(&last))
             });
         let itself = Ranges::from(seq..seq + 1);
-        if is_overtaken {
+        if is_over && is_doubtful {
+            return Turn::HasEnded;
+        } else if is_over || is_overtaken {
             return Turn::Skips { flow, tasks: itself, is_in_doubt: is_doubtful };
         } else if is_doubtful || last.is_some() && !is_vouched {
             return Turn::Waits { flow, tasks: itself, most: Duration::MAX, needs_word: true };

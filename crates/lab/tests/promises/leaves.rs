@@ -236,12 +236,24 @@ fn one_that_is_older_than_the_erasure_is_still_held_back() {
     assert_eq!((mesh.outcomes(task), mesh.status(1).blocking_tasks), (vec![], vec![task]));
 }
 
+fn passes(name: &str) {
+    let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();
+    assert_eq!(Case::from_script(&script, Tuning::default()).unwrap().symptoms(), [], "case {name}");
+}
+
 #[test]
 fn a_skip_outlasts_a_reset_and_a_stale_hello_gives_no_date() {
-    for name in ["20000000978", "20000002026"] {
-        let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();
-        assert_eq!(Case::from_script(&script, Tuning::default()).unwrap().symptoms(), [], "case {name}");
-    }
+    ["20000000978", "20000002026"].into_iter().for_each(passes);
+}
+
+#[test]
+fn a_former_parent_gets_its_receipt_when_the_leaf_does() {
+    passes("20000100240");
+}
+
+#[test]
+fn a_task_that_ran_before_an_erasure_is_not_shown_as_skipped() {
+    passes("20000301298");
 }
 
 #[test]
