@@ -241,9 +241,9 @@ impl Child {
         self.meeting.as_ref().map_or(0, |meeting| meeting.waiting(Lane::Normal))
     }
 
-    /// See [`Meeting::is_pressed`].
-    pub fn is_pressed(&self) -> bool {
-        self.meeting.as_ref().is_some_and(|it| it.is_pressed())
+    /// See [`Meeting::pressing_bytes`].
+    pub fn pressing_bytes(&self) -> usize {
+        self.meeting.as_ref().map_or(0, |it| it.pressing_bytes())
     }
 
     /// Says that [`Host::pull`] may have a record, which may wait until `by` for a ride.

@@ -171,7 +171,12 @@ impl Meeting {
 
     /// Whether an urgent message has been pulled, and is not yet acknowledged.
     pub fn is_pressed(&self) -> bool {
-        self.sending[URGENT].base() < self.talk_from
+        self.pressing_bytes() > 0
+    }
+
+    /// The bytes up to the end of the last such message.
+    pub fn pressing_bytes(&self) -> usize {
+        self.talk_from.saturating_sub(self.sending[URGENT].base()) as usize
     }
 
     /// Pulls records until more than `bytes` wait in the lane, or there are no more. `pull` says whether each is talk.

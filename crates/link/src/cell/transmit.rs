@@ -84,7 +84,8 @@ impl Cell {
         let beacon_at = self.hold_beacon(beacon_at.min(self.seeks_second_disk_at(duty, source)));
         let uplinks = self.children.iter().filter(|(node, _)| self.neighbours.is_nearer(**node, self.depth));
         let backlog = uplinks.map(|(_, child)| child.backlog()).filter(|_| self.station.floor.was_contended(now)).sum();
-        self.parent.follow_backlog(backlog, self.children.values().any(Child::is_pressed), &self.station);
+        let pressing = self.children.values().map(Child::pressing_bytes).max().unwrap_or(0);
+        self.parent.follow_backlog(backlog, pressing, &self.station);
         if let Some(call) = lender.and_then(|lender| self.call_in_turn(lender, beacon_at, duty, source)) {
             return Some(call);
         }

@@ -86,8 +86,8 @@ impl Parent {
         let last = call.turns(timing).last().filter(|_| !call.terms.books && !self.pace.is_thrifty());
         let Some((seat, size, _)) = last else { return };
         let member = &self.members[usize::from(seat)];
-        // Short datagrams pass where long ones are lost.
-        if member.vigil.failures <= 1 && member.joining.is_none() {
+        // Short datagrams pass where long ones are lost. A child that is held would fill the turn with its backlog.
+        if member.vigil.failures <= 1 && member.joining.is_none() && !(member.is_held && timing.is_quick()) {
             let wider = Size::at_most((size.bytes() + steps_in(LAG, timing.byte) as usize).min(timing.frame_bytes));
             call.entries.iter_mut().filter(|it| it.seat == seat).for_each(|it| it.turn = Some(size.max(wider)));
         }

@@ -8,9 +8,12 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 use embermesh_hop::child::HELD_FROM;
 use embermesh_hop::station::Station;
-use embermesh_hop::wire::KNOCK_BYTES;
+use embermesh_hop::wire::{KNOCK_BYTES, Rank};
 
 use super::Parent;
+use super::member::Member;
+use super::schedule::LEAST_TASK_BYTES;
+use crate::Lane;
 
 /// These are in frames: the backlog from which turns are held, and how far the intake may be ahead and behind.
 const LONGEST_QUEUE: usize = 2;
@@ -20,7 +23,9 @@ const MOST_DEBT: isize = 8;
 const PERCENT_TAKEN_IN: usize = 60;
 /// Turns are held for an urgent message for no longer than this, so that a run of them starves no reading.
 const LONGEST_PRESS: Duration = Duration::from_secs(10);
-/// They are held only while the air is in use for so many thousandths of the time.
+/// On a quick modem this is time enough for a burst, and they are then held again.
+const RESPITE: Duration = Duration::from_secs(1);
+/// On any other they are held only while the air is in use for so many thousandths of the time.
 const PRESSED_FROM: u32 = 450;
 
 #[derive(Default)]
@@ -38,6 +43,14 @@ impl Intake {
     }
 }
 
+impl Member {
+    /// The bytes of urgent messages that are on their way to it. What has ridden on an answer may long go unacknowledged.
+    fn awaited_bytes(&self) -> usize {
+        let has_turn = self.given.is_some() || self.asked.is_some_and(|asked| asked.rank == Rank::Urgent);
+        self.meeting.as_ref().filter(|it| has_turn || it.waiting(Lane::Urgent) > 0).map_or(0, |it| it.pressing_bytes())
+    }
+}
+
 impl Parent {
     /// This node has sent a frame toward a post.
     pub fn handle_passed_on(&mut self, frame_bytes: usize, station: &Station) {
@@ -47,16 +60,13 @@ impl Parent {
         self.intake.credit += (frame_bytes.saturating_sub(KNOCK_BYTES) * PERCENT_TAKEN_IN / 100) as isize;
     }
 
-    /// So many `bytes` wait for a busy channel on their way to a post. This node `is_pressed` if something urgent waits for a parent.
-    pub fn follow_backlog(&mut self, bytes: usize, is_pressed: bool, station: &Station) {
+    /// So many `bytes` wait for a busy channel on their way to a post, and so many that are `pressing` for some parent.
+    pub fn follow_backlog(&mut self, bytes: usize, pressing: usize, station: &Station) {
         let (now, timing) = (station.now, &station.timing);
-        // A backlog that it invited would take the air for seconds, and its other neighbours cannot tell it to stop.
-        let is_pressed = !self.pace.books
-            && station.floor.use_of_air(now) >= PRESSED_FROM
-            && (is_pressed
-                || self.members.iter().any(|member| member.meeting.as_ref().is_some_and(|it| it.is_pressed())));
+        let is_pressed = !self.pace.books && self.is_pressed(pressing, station);
         let (intake, frame) = (&mut self.intake, timing.frame_bytes as isize);
         intake.pressed_since = is_pressed.then(|| intake.pressed_since.unwrap_or(now));
+        intake.pressed_since.take_if(|at| timing.is_quick() && *at + LONGEST_PRESS + RESPITE < now);
         // On a quick modem, a queue that is less than a burst would leave in exchanges that are mostly delay.
         let longest = if timing.is_quick() { timing.burst() as usize } else { LONGEST_QUEUE };
         let is_behind = bytes > longest * timing.frame_bytes;
@@ -66,6 +76,15 @@ impl Parent {
         if std::mem::replace(&mut intake.is_held, is_held) != is_held {
             self.members.iter_mut().for_each(|member| member.is_held = is_held);
         }
+    }
+
+    /// A backlog that it invited would take the air for seconds, and its other neighbours cannot tell it to stop.
+    fn is_pressed(&self, pressing: usize, station: &Station) -> bool {
+        if station.timing.is_quick() {
+            return self.members.iter().map(Member::awaited_bytes).fold(pressing, usize::max) >= LEAST_TASK_BYTES;
+        }
+        let is_pressed = |member: &Member| member.meeting.as_ref().is_some_and(|it| it.is_pressed());
+        station.floor.use_of_air(station.now) >= PRESSED_FROM && (pressing > 0 || self.members.iter().any(is_pressed))
     }
 
     /// The wait that its calls announce for the turns that it holds back.

@@ -13,7 +13,7 @@ const DATA_YIELDS: Duration = Duration::from_secs(40);
 /// A record is not cut below this.
 pub const LEAST_PART: usize = 48;
 /// A task has a signature.
-const LEAST_TASK_BYTES: usize = 100;
+pub const LEAST_TASK_BYTES: usize = 100;
 const ANSWERS_BEFORE_TASKS: usize = 6;
 /// What the answer and turn of a backlog take in a call, and how many joins a round then takes a step further.
 const BACKLOGS_BYTES: usize = 4;
