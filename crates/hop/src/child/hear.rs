@@ -41,6 +41,9 @@ impl Child {
         welcome.into_iter().for_each(|welcome| self.hear_welcome(welcome, station, &mut events));
         let (was_waiting, had_failed) = (self.asking.is_waiting(), self.asking.has_failed());
         let entry = call.entries.iter().find(|entry| Some(entry.seat) == self.seat);
+        if entry.is_some_and(|entry| entry.turn.is_some()) {
+            self.pace_of_turn = call.terms.pace();
+        }
         if entry.is_some() && call.terms.tail.get() > 0 {
             let gap = station.timing.slot() * call.terms.gap.get();
             self.tail_ends = now + call.round(&station.timing) + gap + 2 * station.timing.longest_call();

@@ -91,6 +91,8 @@ pub struct Child {
     /// As of its last call.
     terms: Terms,
     called_at: Instant,
+    /// The pace of the last call that gave it a turn. That tells of the modems' delay, as a beacon's does not.
+    pub pace_of_turn: Duration,
     seat: Option<Seat>,
     meeting: Option<Box<Meeting>>,
     /// The start of the parent with which that is held, and its seat there.
@@ -166,6 +168,7 @@ impl Child {
             parents_handle: station.handle_of(parent.node),
             terms,
             called_at: station.now,
+            pace_of_turn: Duration::ZERO,
             seat: None,
             meeting: None,
             met: None,

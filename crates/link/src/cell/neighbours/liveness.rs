@@ -33,6 +33,8 @@ const DEAR_FRAME: Duration = Duration::from_secs(15);
 const IGNORED_KNOCKS: u8 = 5;
 /// Or after two, if it has no meeting and has not heard that neighbour for this long.
 const GONE_AFTER: Duration = Duration::from_secs(20);
+/// A parent answers nothing until the round of a lost call is over, which on a far link takes seconds.
+const LOST_CALLS: u32 = 4;
 const SILENT_FRAMES: u32 = 30;
 /// In frames, about ten short rounds.
 const HIDDEN_ROUNDS: u32 = 120;
@@ -187,7 +189,9 @@ impl Cell {
         let has_stayed = self.meetings.get(&node).is_some_and(|met| met.opened_at + PARKED_AFTER < self.station.now);
         let can_move = can_move && !(has_stayed && self.spec.duty_cycle < 1.0);
         // A peer may be waiting out the rounds of cells that this node cannot hear.
-        let least = if can_move { LEAST_SILENCE } else { (frame * HIDDEN_ROUNDS).clamp(LEAST_SILENCE, 3 * ROUND) };
+        let for_lost_calls = self.children.get(&node).map_or(frame, |child| child.pace_of_turn * LOST_CALLS);
+        let least = (frame * HIDDEN_ROUNDS).max(for_lost_calls);
+        let least = if can_move { LEAST_SILENCE } else { least.clamp(LEAST_SILENCE, 3 * ROUND) };
         // A peer under the same duty cycle may be saving up for its answer.
         let silence = (frame * SILENT_FRAMES).max(least) + terms.wait() + self.channel.time_to_earn(frame);
         // A carrier that takes no bookings has told only of its last round, which the first try has waited for.
