@@ -11,6 +11,8 @@ enum Timings {
     /// For a whole case, as it was drawn. A long or heavy one is played once.
     Few,
     Many,
+    /// For a bug that takes a run of bad luck.
+    Hundreds,
 }
 
 fn passes(name: u64, timings: Timings) {
@@ -21,6 +23,7 @@ fn passes(name: u64, timings: Timings) {
         Timings::Few if case.workload.duration_s > 1000.0 || bytes > 50_000 => 1,
         Timings::Few => 3,
         Timings::Many => 20,
+        Timings::Hundreds => 200,
     };
     for timing in 0..count {
         assert_eq!(case.symptoms(), [], "case {name}, timing {timing}");
@@ -243,6 +246,11 @@ fn the_search_sees_a_late_second_copy_though_nothing_burns() {
     assert_eq!(symptoms(1.0), [""; 0]);
     // The file needs 7 s of air, and a first start at 1% has under 3.
     assert_eq!(symptoms(0.01), ["second copy late"]);
+}
+
+#[test]
+fn a_parent_does_not_rest_between_missed_turns_while_a_file_is_on_one_disk() {
+    passes(5_000_102_142, Timings::Hundreds);
 }
 
 /// At how many of so many timings a case fails that has little to spare.

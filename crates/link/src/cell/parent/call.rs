@@ -17,6 +17,7 @@ use super::schedule::{ACKNOWLEDGING_TURN, Claim, Room, rest, schedule};
 use super::tail::head_of;
 use super::{Parent, Round, thrift};
 use crate::duty::Duty;
+use crate::ip::FEW;
 use crate::{Lane, Outbound};
 
 /// Calls that only disown frames are so many frames apart, and that doubles so often at most.
@@ -146,9 +147,11 @@ impl Parent {
             room.shorten(&claims, (pause, self.counter), station);
         }
         heading.lent.is_none().then(|| self.keep_bursts_for(speaker, &seats, &mut claims, station));
-        let has_air = !self.is_closing
-            && !self.pace.is_thrifty()
+        let has_air = !self.pace.is_thrifty()
             && affordable[Lane::Normal as usize] >= 2 * timing.burst() as usize * timing.frame_bytes;
+        self.pace.is_eager =
+            has_air && !books && crowd <= FEW && Lane::ALL.iter().any(|lane| source.has_only_copy(*lane));
+        let has_air = has_air && !self.is_closing;
         let waiting = seats.iter().copied().zip(&mut claims).filter(|_| has_air && heading.lent.is_none());
         let tail = self.plan_tail(waiting, &mut room, station, source);
         if self.pace.is_thrifty() && heading.lent.is_none() {

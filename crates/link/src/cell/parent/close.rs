@@ -3,19 +3,23 @@
 //! A call is lost far more often where cells overlap than within one. So a round with no bookings holds the floor only for as
 //! long as its frames come.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
 use embermesh_hop::station::Station;
 use embermesh_hop::timing::NEVER;
+use rand::Rng;
 
 use super::member::Member;
 use super::{Parent, Round};
+use crate::cell::neighbours::TRIES;
 
 /// A long turn is taken to be unused once so many of its frames are overdue.
 const OVERDUE_FRAMES: usize = 2;
 /// A child that has been silent for so many turns may have gone, which says nothing of the channel.
 const GONE_AFTER: u8 = 2;
+const HURRIED_FRAMES: Range<f32> = 0.5..2.5;
 
 impl Parent {
     /// Reckons up a round that has ended. Returns when one that is going on will have.
@@ -37,6 +41,9 @@ impl Parent {
             .iter()
             .filter(|seat| self.members[usize::from(**seat)].close_round(pause, round.last_turn.is_some(), station))
             .count();
+        if self.pace.is_eager && !station.is_amid_rivals() {
+            round.seats.iter().for_each(|seat| self.members[usize::from(*seat)].hurry(station));
+        }
         let has_succeeded = heard > 0 && 2 * heard >= expected;
         if expected > 0 && !round.is_lent {
             station.handle_outcome(has_succeeded);
@@ -77,6 +84,15 @@ impl Parent {
 }
 
 impl Member {
+    /// Cuts short the rest after a missed turn, if data waits. On a lossy link those rests would add up to most of the 30 s.
+    fn hurry(&mut self, station: &mut Station) {
+        let has_data = self.meeting.as_ref().is_some_and(|it| !it.is_settled()) || self.data_bytes() > 0;
+        if has_data && (1..=2 * TRIES).contains(&self.vigil.failures) {
+            let rest = station.timing.frame().mul_f32(station.dice.random_range(HURRIED_FRAMES));
+            self.rests_until = self.rests_until.min(station.now + rest);
+        }
+    }
+
     /// Whether it has a turn in which nothing has come.
     fn is_awaited(&self) -> bool {
         self.given.is_some_and(|given| !given.is_heard)

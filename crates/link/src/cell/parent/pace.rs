@@ -60,6 +60,8 @@ pub struct Pace {
     /// The pause that its duty cycle asked for at the last call.
     pub for_duty: Duration,
     pub was_frugal: bool,
+    /// It has an only copy, few children, and the airtime for more tries.
+    pub is_eager: bool,
     /// It takes bookings. If it neither does that nor pauses, it [replies](super::reply).
     pub books: bool,
     pub replies: bool,
