@@ -105,7 +105,8 @@ impl Destination<'_> {
         let is_own =
             query.start == self.clerk.io.epoch || self.clerk.books.log.served_in().any(|start| start == query.start);
         if is_own && is_same_loss && self.clerk.io.flows.contains_key(&id) {
-            self.clerk.ledger_mut(id).vouching.handle_answer(from, query, voucher, hindsight);
+            let now = self.clerk.io.now();
+            self.clerk.ledger_mut(id).vouching.handle_answer(from, query, voucher, hindsight, now);
             for other in self.clerk.io.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect::<Vec<_>>() {
                 self.clerk.ledger_mut(other).vouching.handle_start(from);
                 self.clerk.io.out.replan(other);

@@ -9,6 +9,8 @@
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
 //! guess or a slow path, whatever their class.
 
+use std::time::Duration;
+
 use embermesh_wire::MOST_RANGES;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
 
@@ -17,6 +19,10 @@ use embermesh_bundle::{Backoff, Class, Epoch, Instant, MessageId, Ranges, Seq};
 pub const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Over the minutes that these take, either end may confirm its clock, which can clear a doubt.
 const MOST_ANSWERS: u32 = 5;
+/// The time that a question waits on a link hides as much of a message's margin. So if an answer has taken this long, a few
+/// more are asked for, which are far enough apart to find the links idle.
+const SLOW_ANSWER: Duration = Duration::from_secs(20);
+const MOST_SLOW_ANSWERS: u32 = 8;
 
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]
@@ -34,7 +40,7 @@ struct Asked {
     question: MessageId,
     times: u32,
     at: Instant,
-    is_answered: bool,
+    answered_after: Option<Duration>,
 }
 
 impl Vouching {
@@ -80,8 +86,10 @@ impl Vouching {
     }
 
     /// Whether the issuer has answered about all of `pieces`, and so often that asking again is unlikely to tell more.
-    pub fn is_exhausted(&self, pieces: &Ranges) -> bool {
-        self.asked.is_some_and(|asked| asked.is_answered && asked.times >= MOST_ANSWERS) && self.covers(pieces)
+    pub fn is_exhausted(&self, pieces: &Ranges, is_marginal: bool) -> bool {
+        let most = |took| if is_marginal && took >= SLOW_ANSWER { MOST_SLOW_ANSWERS } else { MOST_ANSWERS };
+        self.asked.is_some_and(|asked| asked.answered_after.is_some_and(|took| asked.times >= most(took)))
+            && self.covers(pieces)
     }
 
     fn covers(&self, pieces: &Ranges) -> bool {
@@ -89,30 +97,33 @@ impl Vouching {
         self.answer.as_ref().is_some_and(|answer| pieces.without(&answer.0.tasks).is_empty())
     }
 
-    pub fn handle_answer(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight) {
+    pub fn handle_answer(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight, now: Instant) {
         self.answer = Some(Box::new((query, voucher, hindsight)));
-        self.asked.iter_mut().for_each(|asked| asked.is_answered = true);
+        self.asked.iter_mut().for_each(|asked| asked.answered_after = Some(now - asked.at));
         self.answered_in = Some(from);
     }
 
     /// The issuer is now in `start`. If an earlier one gave the answer, it could not place this one, so the device asks afresh.
     pub fn handle_start(&mut self, start: Epoch) {
-        self.asked.take_if(|asked| asked.is_answered && self.answered_in != Some(start));
+        self.asked.take_if(|asked| asked.answered_after.is_some() && self.answered_in != Some(start));
     }
 
     /// How often the device has asked what it would now ask about `open`.
     pub fn times_asked(&self, class: Class, open: &Ranges, last_run: Option<Epoch>) -> u32 {
         let is_same = self.covers(open)
             && self.answer.as_ref().is_some_and(|one| class != Class::Task || one.0.last_run == last_run);
-        self.asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times)
+        self.asked.filter(|asked| is_same || asked.answered_after.is_none()).map_or(0, |asked| asked.times)
     }
 
-    /// The last question's message, and when it was sent.
-    pub fn last_question(&self) -> Option<(MessageId, Instant)> {
-        self.asked.map(|asked| (asked.question, asked.at))
+    /// The last question's message, and when the next is due if the same has been asked so many `times`. A repeat leaves the
+    /// path idle for as long as the answer took, or under a duty cycle each would wait for the airtime that the last has spent.
+    pub fn last_question(&self, times: u32) -> Option<(MessageId, Instant)> {
+        let asked = self.asked?;
+        let rest = asked.answered_after.filter(|took| times > 0 && *took >= SLOW_ANSWER).unwrap_or_default();
+        Some((asked.question, asked.at + ASK_AGAIN_AFTER.wait(times.saturating_sub(1)).max(2 * rest)))
     }
 
     pub fn handle_asked(&mut self, question: MessageId, times: u32, now: Instant) {
-        self.asked = Some(Asked { question, times, at: now, is_answered: false });
+        self.asked = Some(Asked { question, times, at: now, answered_after: None });
     }
 }

@@ -15,8 +15,9 @@ impl Clerk<'_> {
         let (flow, lost_at) = (self.io.flows.get(&id)?, self.books.lost_at()?);
         let latest = flow.get(flow.destination.in_doubt.last()?)?.stamp;
         let (loss, message) = self.io.clock.ages_together(lost_at, latest);
-        let may_be_cleared = id.class == Class::Task || !message.is_surely_older_than(loss);
-        let is_exhausted = self.books.ledgers.get(&id)?.vouching.is_exhausted(&flow.destination.in_doubt);
+        let is_marginal = !message.is_surely_older_than(loss);
+        let may_be_cleared = id.class == Class::Task || is_marginal;
+        let is_exhausted = self.books.ledgers.get(&id)?.vouching.is_exhausted(&flow.destination.in_doubt, is_marginal);
         (may_be_cleared && !is_exhausted).then(|| self.ask_issuer(id))
     }
 
@@ -28,10 +29,7 @@ impl Clerk<'_> {
         let mut open = if is_task { flow.held().clone() } else { flow.destination.in_doubt.clone() };
         let vouching = &self.ledger_mut(id).vouching;
         let times = vouching.times_asked(id.class, &open, last_run);
-        match vouching
-            .last_question()
-            .map(|(question, at)| (question, at + ASK_AGAIN_AFTER.wait(times.saturating_sub(1))))
-        {
+        match vouching.last_question(times) {
             Some((_, due)) if now < due => return due,
             Some((question, _)) if self.io.is_holding(question) => return now + ASK_AGAIN_AFTER.first,
             _ => {}
