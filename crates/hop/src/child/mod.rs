@@ -30,7 +30,7 @@ use embermesh_bundle::{Instant, Role};
 pub use self::borrow::{GATHERING, Wish};
 use self::forecast::Forecast;
 use self::unasked::Asking;
-pub use self::unasked::HELD_FROM;
+pub use self::unasked::{HELD_FROM, JOIN_STARVES_AFTER};
 use crate::handshake::{Dialect, Known, Offer, Party};
 use crate::lane::Lane;
 use crate::meeting::{Meeting, Trial};

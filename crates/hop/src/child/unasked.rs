@@ -31,6 +31,9 @@ const MOST_REPEATS: u8 = 3;
 const MOST_RAISES: u8 = 3;
 /// A parent that announces such a wait is holding readings back, and is sent none unasked.
 pub const HELD_FROM: Duration = Duration::from_secs(3);
+/// Under a duty cycle, the search for a route can take all that is earned, and so starve the join that would end it. A join that
+/// has waited this long therefore spends the reserve.
+pub const JOIN_STARVES_AFTER: Duration = Duration::from_secs(300);
 /// A relay may gather its claims for a minute, but asks for a turn at once for an urgent one. That is answered within the first
 /// time, and served within the second.
 const URGENT_ANSWER: Duration = Duration::from_secs(4);
@@ -82,7 +85,11 @@ impl Child {
             self.fail(station);
         }
 
-        let affords_at = |rank: Rank| host.affords_at(rank.lane(), self.stake(rank, &timing));
+        let starves_at = if self.joining.is_some() { self.sent_at + JOIN_STARVES_AFTER } else { NEVER };
+        let affords_at = |rank: Rank| {
+            let affords_at = |lane| host.affords_at(lane, self.stake(rank, &timing));
+            affords_at(rank.lane()).min(affords_at(Lane::Urgent).max(starves_at))
+        };
         let listens_at = |rank: Rank| self.vigil.listens_at[rank.lane() as usize].max(now);
         // A hub's gaps are for its children alone, and its calls drain the mesh.
         let is_at_relay = self.parents_role == Role::Sensor;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::child::JOIN_STARVES_AFTER;
 use embermesh_hop::handshake::HANDSHAKE_BYTES;
 use embermesh_hop::meeting::{Meeting, Opened};
 use embermesh_hop::station::Station;
@@ -104,6 +105,7 @@ impl Parent {
         earn: Duration,
         station: &mut Station,
     ) {
+        let books = self.pace.books;
         let Some(member) = self.begin_join(join.from.node, station) else { return };
         let (now, known) = (station.now, certificate.as_ref().map(|it| known(join.from, it)));
         let joining = member.joining.get_or_insert_default();
@@ -124,10 +126,12 @@ impl Parent {
         let held_until =
             member.met.map_or(now, |(at, _)| at + earn.max(LEAST_WAIT) * (2 << repeats.min(MOST_DOUBLINGS)));
         let due = member.asked.filter(|_| !join.is_in_turn).map_or(now, |asked| asked.due.min(now));
+        // A whole crowd that has waited so long would hold up tasks and alerts.
+        let is_urgent = !books && due + JOIN_STARVES_AFTER < now;
         member.asked = Some(Asked {
             due: if repeats > 0 { due.max(held_until) } else { due },
             // Whatever a node with no meeting has to send is on no other disk.
-            rank: Rank::OnlyCopy,
+            rank: if is_urgent { Rank::Urgent } else { Rank::OnlyCopy },
             bytes,
             is_lent: false,
         });
