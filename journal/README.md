@@ -188,6 +188,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A carrier's pass over modems](a-carriers-pass-over-modems.md)
 - [One budget for each modem](budget-on-modems.md)
 - [Judging a link before using it](faint-links.md)
+- [What a link costs in rounds, and whom to join](prices-in-rounds.md)
 - [Crowds that drown or exhaust their post](hidden-crowds.md)
 - [Backlogs on modems go in bursts](bursts-on-modems.md)
 - [Calls that starve on modems](calls-that-starve-on-modems.md)

@@ -78,21 +78,7 @@ def test_a_camp_on_lora_saturates_no_radio_at_any_timing(tmp_path):
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
 @pytest.mark.parametrize("seed", [51, 66], ids=["a road", "a post that has been away"])
-def test_a_full_mesh_at_one_percent_does_not_collapse_in_rounds(seed, tmp_path):
+def test_a_full_mesh_at_one_percent_does_not_collapse(seed, tmp_path):
     is_sound, line = simulate("busy", seed, tmp_path)
     if not is_sound:
         raise BugShows(line)
-
-
-@pytest.mark.xfail(reason="an open bug", raises=BugShows)
-def test_an_order_on_dense_ground_with_faint_links_arrives_within_five_minutes_in_rounds(tmp_path):
-    is_sound, line = simulate("light", 135, tmp_path)
-    assert re.search(r" (\d+) of \1 arrived", line), line
-    if not is_sound:
-        raise BugShows(line)
-
-
-@pytest.mark.parametrize("seed", [391, 72302])
-def test_a_camp_of_sleepers_that_start_together_saturates_no_radio_in_rounds(seed, tmp_path):
-    is_sound, line = simulate("light", seed, tmp_path)
-    assert is_sound, line

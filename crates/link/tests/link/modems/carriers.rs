@@ -173,3 +173,19 @@ fn a_carrier_that_has_left_a_lossy_link_is_given_up_in_seconds() {
         assert!(mesh.nodes[sensor].met.is_empty(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_carrier_that_has_left_a_long_queue_is_given_up_before_its_turns_were_due() {
+    let mut mesh = with_drones(0);
+    let drone = mesh.add(Role::Drone, &[LORA]);
+    for _ in 0..120 {
+        let sensor = mesh.add(Role::Sensor, &[LORA]);
+        mesh.connect(drone, sensor, 0.0..900.0, 0.05);
+        mesh.flood(sensor, drone, Lane::Normal);
+    }
+    let meeting = |mesh: &Mesh| mesh.nodes[1..].iter().filter(|sensor| !sensor.met.is_empty()).count();
+    mesh.run_until(900.0);
+    assert!(meeting(&mesh) >= 10);
+    mesh.run_until(1050.0);
+    assert_eq!(meeting(&mesh), 0);
+}
