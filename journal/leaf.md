@@ -39,6 +39,8 @@ It was tuned on the first 4,000 seeds from 20,000,000,000. [The figures](../docs
 In seed 20000100240 a former parent kept its spare. We thought that it did so for good, but the post was holding back the receipt for a fifth of the leaf's patience, which is 17 minutes.
 A post that answers a leaf now tells the others who brought those pieces too. Shortening the leaf's patience was not tried, since every leaf would pay for more receipts.
 
+A leaf took a call that had crossed its own frame for the answer, slept through the real one, and had its task a period late. `scenarios/leaves.toml` showed that at one seed of twelve.
+
 In seed 20000301298 a stale copy of a task that had run reached the erased leaf. Its issuer said that it was over, and the application was told that it was skipped. It is now told nothing.
 
 In seed 20000103420 the leaf was erased and then its issuer, whose new tasks never ran. The first guess was that the leaf asks about only one start's tasks. A trace showed

@@ -86,6 +86,8 @@ struct Parent {
     depth: Depth,
     /// The leaf's last datagram has had no answer, which is due by then.
     answer_by: Instant,
+    /// A call that is heard before this has crossed the leaf's last frame, and is no answer to it.
+    answer_from: Instant,
     /// When the latest join began.
     joined_at: Instant,
 }
@@ -239,7 +241,7 @@ impl Uplink {
         parent.certificate =
             shown.filter(|it| is_new(it) && self.credentials.vouches_for(it)).or(parent.certificate.take());
         let events = parent.child.handle_call(&call, bytes, &mut self.station);
-        if parent.child.is_named_in(&call) {
+        if parent.child.is_named_in(&call) && parent.answer_from <= now {
             parent.answer_by = Instant::ZERO;
         }
         let (joined_at, mut is_over) = (parent.joined_at, false);
@@ -295,6 +297,7 @@ impl Uplink {
             last_call: None,
             depth,
             answer_by: now,
+            answer_from: now,
             joined_at: now,
         });
         true
@@ -325,7 +328,7 @@ impl Uplink {
     }
 
     fn speak(&mut self, wish: Wish, pull: Pull) -> Option<Vec<u8>> {
-        let Parent { child, certificate, answer_by, joined_at, .. } = self.parent.as_mut()?;
+        let Parent { child, certificate, answer_by, answer_from, joined_at, .. } = self.parent.as_mut()?;
         // Calls that are overheard say nothing of what waits for this leaf. Nor does an answer that is lost, so it asks again.
         let period =
             if *answer_by == Instant::ZERO || self.station.now < *answer_by { self.period } else { Duration::ZERO };
@@ -335,6 +338,8 @@ impl Uplink {
         match child.poll(&mut self.station, &mut host) {
             Step::Sent(datagram) => {
                 *answer_by = child.last_answer_due_by(&self.station);
+                // Half allows for a radio that is faster than its settings say.
+                *answer_from = self.station.now + self.station.timing.airtime(datagram.len()) / 2;
                 *joined_at = if FrameHead::parse(&datagram).is_none() { self.station.now } else { *joined_at };
                 Some(datagram)
             }
