@@ -9,6 +9,9 @@ Where do the waits of the whole fleet go? The development machine cannot say whi
 4,162 real processes that are starved of processors measure only the starving. One idle virtual machine of 32 cores (AMD EPYC, 7,500 syncs a
 second) was enough. The builds are of the dev profile, which is optimised and keeps its assertions.
 
+With rounds as the only link on modems, the questions are what the whole fleet's day then gives, how many sensors a cell holds for an hour, and whether
+20,000 unused seeds lose a message. These need about an hour of 32 idle cores, and the development machine has none to spare. One machine is enough.
+
 After the changes to rounds, to bridges and to copy pressure, the question is what they gain at full size, and whether the copy explosion now keeps its
 promises in `sim` and on real processes. The same one machine serves.
 
