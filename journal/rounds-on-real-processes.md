@@ -37,6 +37,13 @@ Two posts have two sensors each, and one sensor of each comes into earshot of th
 
 Letting any wanted meeting through on a busy channel also mended the first. It changed more meshes than it had to, so only a way to a post that is out of reach passes.
 
+## A file that stays at 0% on an idle channel
+
+One twin with sleeping sensors showed it. The post yielded to a backlog, and cast nothing for two minutes. Its neighbours took it for a silent supplier, and added a
+cost that was worth over 400 hops at 50 kbit/s. Their news of that reached the sleepers late, so they took each other for suppliers, and counted hops upward. They had reached 115 of the 128 after 350 s,
+beside a post that had the whole file and an idle channel. **Whatever a loop must count up to has to be small.** The surcharge is now 16 of the node's dearest hops, and grows eightfold with
+each further silence. The cost is that a captor which is over 16 hops nearer than any honest copy is passed by after six minutes, and not two.
+
 ## A valley of RNodes
 
 An RNode counts down a random wait only while the channel is quiet, and waits twice as long once it has sent for 7% of the time. With that in the radio
@@ -61,3 +68,4 @@ each other. So its steady load is over half of what it can carry, and a backlog 
 - **On RNodes,** each on 16 seeds against 28 s and 30 s: offers and data in every first try (30 s, 32 s), ignoring other cells' rounds (32 s, 33 s), half the guard (32 s, 36 s),
   longer lulls (31 s, 27 s), no standby (28 s, 37 s), and waiting longer for an answer after each datagram that is heard meanwhile (35 s, 33 s). Forgetting late answers more slowly gained
   a tenth on those seeds, and nothing on others.
+- **A least share of 4% or 10% for objects on a full channel.** Groups' files in *audit* took 110 s and 112 s against 112 s. The talk that precedes each hop's casts queues behind the same backlog.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use crate::view::Contact;
+use crate::way::Contacts;
 
 /// The first wait is the longer of these. Under a duty cycle, the frames must be earned too.
 const LEAST_WAIT: Duration = Duration::from_secs(120);
@@ -16,9 +17,11 @@ const WAIT_FRAMES: f64 = 2000.0;
 const RATIONED_FRAMES: f64 = 200.0;
 /// A node waits once for each hop to a whole copy, up to so many, so that the nearest to a silent one acts first.
 const MOST_WAITS: u8 = 3;
-/// What the first silence adds to a way's cost. Each further one doubles it.
-const SURCHARGE: u32 = 1 << 24;
-const MOST_DOUBLINGS: u32 = 7;
+/// The first silence adds so many of the node's dearest hops to a way's cost, and each further one multiplies that. Nodes that then
+/// take each other for suppliers count up to it, and on modems each step takes seconds.
+const DETOUR_HOPS: u32 = 16;
+const GROWTH: u32 = 8;
+const MOST_SURCHARGE: u32 = 1 << 31;
 
 #[derive(Debug, Default)]
 struct Silence {
@@ -35,9 +38,12 @@ pub struct Silences {
 }
 
 impl Silences {
-    pub fn surcharge(&self, peer: NodeId) -> u32 {
-        let doublings = self.by_supplier.get(&peer).and_then(|silence| silence.count.checked_sub(1));
-        doublings.map_or(0, |doublings| SURCHARGE << doublings.min(MOST_DOUBLINGS))
+    pub fn surcharge(&self, peer: NodeId, contacts: &Contacts) -> u32 {
+        let Some(repeats) = self.by_supplier.get(&peer).and_then(|silence| silence.count.checked_sub(1)) else {
+            return 0;
+        };
+        let hop = contacts.values().map(Contact::cost).max().unwrap_or(1);
+        hop.saturating_mul(DETOUR_HOPS).saturating_mul(GROWTH.saturating_pow(repeats)).min(MOST_SURCHARGE)
     }
 
     /// It has sent a part, or its meeting is over.

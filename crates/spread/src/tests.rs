@@ -1,10 +1,10 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Ranges, Wire};
 use embermesh_link::Air;
 use embermesh_trust::FlowKey;
-use embermesh_wire::object::{Beat, Cast, Content, PartTalk, Remoteness, SYMBOL_BYTES, Stock, Symbols};
+use embermesh_wire::object::{Beat, Cast, Content, PartTalk, Remoteness, SYMBOL_BYTES, ShortName, Stock, Symbols};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -66,6 +66,9 @@ struct Field {
     forger: Option<usize>,
     /// By step, who has cast.
     casters: Vec<Vec<usize>>,
+    /// How long talk takes, and what is on its way: until when, from whom and to whom.
+    lag: Duration,
+    talk: VecDeque<(Instant, [NodeId; 2], ShortName, PartTalk)>,
 }
 
 impl Field {
@@ -86,7 +89,8 @@ impl Field {
         )]
         .into();
         nodes.iter_mut().for_each(|(spreader, _)| spreader.follow(&stances));
-        Self { object, nodes, links: Vec::new(), now: Instant::ZERO, forger: None, casters: Vec::new() }
+        let (links, casters, lag, talk) = Default::default();
+        Self { object, nodes, links, now: Instant::ZERO, forger: None, casters, lag, talk }
     }
 
     fn join(&mut self, a: usize, b: usize, air: Air) {
@@ -115,7 +119,7 @@ impl Field {
         for output in spreader.plan(now, disk) {
             let (spreader, disk) = &mut self.nodes[node];
             match output {
-                Output::Tell(to, name, talk) => self.nodes[to.0 as usize].0.hear(id(node), name, talk, now),
+                Output::Tell(to, name, talk) => self.talk.push_back((now + self.lag, [id(node), to], name, talk)),
                 Output::Wake(to) => {
                     let Some(mut symbols) = spreader.pull(to, now, disk) else { continue };
                     symbols.bytes[0] ^= spoil;
@@ -124,6 +128,9 @@ impl Field {
                 }
                 Output::TellOfKeeping(..) | Output::WakeCasts(_) | Output::ExpectCasts(..) | Output::Rejected => {}
             }
+        }
+        while let Some((_, [from, to], name, talk)) = self.talk.pop_front_if(|(at, ..)| *at <= now) {
+            self.nodes[to.0 as usize].0.hear(from, name, talk, now);
         }
         let (spreader, disk) = &mut self.nodes[node];
         let mut cast = spreader.pull_cast(0, ROOM, now, disk)?;
@@ -239,6 +246,18 @@ fn an_only_supplier_is_kept_however_slow_it_is() {
     (1..4).for_each(|node| field.join(node - 1, node, Air { free: 0.0, ..MODEM }));
     field.run_for(8000);
     assert!(field.is_whole_at(3));
+}
+
+#[test]
+fn sleepers_that_have_passed_by_a_busy_supplier_do_not_go_on_taking_each_other_for_one() {
+    let mut field = Field::new(4, 50_000);
+    field.lag = Duration::from_secs(10);
+    field.join(0, 1, Air { free: 0.0, ..MODEM });
+    [(1, 2), (1, 3), (2, 3)].into_iter().for_each(|(a, b)| field.join(a, b, MODEM));
+    field.run_for(200);
+    field.nodes[0].0.sample(MODEM, field.now);
+    field.run_for(240);
+    assert!((1..4).all(|node| field.is_whole_at(node)));
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl Way {
         let way_through = |peer: NodeId| {
             let Stock::Supplied { remoteness: theirs, .. } = *self.heard.get(&peer)? else { return None };
             let is_in_use = self.supplier == Some(peer) && self.remoteness.is_some();
-            let surcharge = Some(self.silences.surcharge(peer)).filter(|&it| it == 0 || !is_settling)?;
+            let surcharge = Some(self.silences.surcharge(peer, contacts)).filter(|&it| it == 0 || !is_settling)?;
             let cost = theirs.cost.saturating_add(contacts.get(&peer)?.cost()).saturating_add(surcharge);
             (theirs.hops < MOST_HOPS
                 && (is_in_use || theirs.hops == 0 || bound.is_none_or(|bound| theirs.cost < bound.cost)))
