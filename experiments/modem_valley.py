@@ -3,7 +3,7 @@
     PYTHONPATH=clients/python:tests:tests/daemon python experiments/modem_valley.py meshcore lora-sf9-500
 
 The nodes have two minutes to meet, and two calm ones. Then come a jam of 20 s, a reset of the post's modem and a relay's
-kill, and a minute and a half to recover. It fails if a promise is broken.
+kill, and a minute and a half to recover. It counts the messages that are late, and fails if any other promise is broken.
 """
 
 import argparse
@@ -41,11 +41,18 @@ def play(valley: Valley, every_s: int) -> float:
     return began
 
 
+def due_s(sent_s: float) -> float:
+    """A path that is 60 s old must deliver within 30 s. The post's modem takes about 2 s to come back."""
+    path_s = 0 if sent_s + 30 <= JAM_S.start else RESET_AND_KILL_S + 2
+    return max(sent_s, path_s + 60) + 30
+
+
 def report(valley: Valley, began: float) -> None:
     waits = [(valley.sent[entry.id][2] - began, at - valley.sent[entry.id][2]) for _, entry, at in valley.arrivals]
     for spell, (start_s, end_s) in SPELLS_S.items():
         its = sorted(wait_s for at_s, wait_s in waits if start_s <= at_s < end_s)
-        print(f"{spell}: median {its[len(its) // 2]:.1f} s, worst {its[-1]:.0f} s;", end=" ")
+        late = sum(start_s <= at_s < end_s and at_s + wait_s > due_s(at_s) for at_s, wait_s in waits)
+        print(f"{spell}: median {its[len(its) // 2]:.1f} s, worst {its[-1]:.0f} s, {late} late;", end=" ")
     frames = [frame for station in valley.stations.values() for frame in station.sent]
     print(
         f"{len(waits)} delivered, {valley.refusals} refused; {sum(it.airtime_s for it in frames):.0f} s on air;",
