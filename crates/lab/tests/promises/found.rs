@@ -43,6 +43,7 @@ macro_rules! cases {
 cases! {
     Timings::Many,
     a_source_whose_readings_expire_unsent_still_sees_that_its_neighbour_has_gone: [5_000_000_420],
+    frames_and_calls_that_come_seconds_late_do_not_hold_up_second_copies: [5_020_000_797],
     sleepers_stay_awake_while_a_groups_file_is_cast: [10_031_000_055],
     a_group_with_a_post_in_it_is_accepted_once_a_devices_key_has_come: [7_000_000_195],
     an_alert_that_a_later_one_passes_unserved_is_reported_expired: [11_000_702_073],
@@ -253,24 +254,15 @@ fn a_parent_does_not_rest_between_missed_turns_while_a_file_is_on_one_disk() {
     passes(5_000_102_142, Timings::Hundreds);
 }
 
-/// At how many of so many timings a case fails that has little to spare.
-fn failures_of_tight(name: u64, timings: u64) -> usize {
-    let script = std::fs::read_to_string(format!("tests/promises/cases/tight/{name}.jsonl")).unwrap();
-    let mut case = Case::from_script(&script, Tuning::default()).unwrap();
-    let fails = |_: &u64| (!case.symptoms().is_empty(), case.workload.seed += 1).0;
-    (0..timings).filter(fails).count()
-}
-
 /// The relay needs nearly all of its airtime, so about one timing in eight still ends with a file on its way.
 #[test]
 fn beacons_and_reveilles_leave_a_relay_at_one_percent_the_airtime_for_four_small_files() {
-    let unfinished = failures_of_tight(10_023_100_162, 40);
+    let script = std::fs::read_to_string("tests/promises/cases/tight/10023100162.jsonl").unwrap();
+    let mut case = Case::from_script(&script, Tuning::default()).unwrap();
+    let mut unfinished = 0;
+    for _ in 0..40 {
+        unfinished += usize::from(!case.symptoms().is_empty());
+        case.workload.seed += 1;
+    }
     assert!(unfinished <= 13, "{unfinished} timings of 40");
-}
-
-/// Over a third of the frames are lost or late, and the link then carries little more than the source has accepted.
-#[test]
-fn late_frames_of_a_child_do_not_pass_for_another_cell_and_hold_up_its_second_copies() {
-    let lost = failures_of_tight(5_020_000_797, 40);
-    assert!(lost <= 7, "{lost} timings of 40");
 }

@@ -59,6 +59,8 @@ pub struct Neighbour {
     pub address: SocketAddr,
     /// Of its last call, and when that came.
     counter: Option<(u8, Instant)>,
+    /// Of the last call that was far behind that.
+    stray_counter: Option<u8>,
     pub heard_at: Instant,
     pub heard_since: Instant,
     /// The same, but a short silence does not count.
@@ -79,6 +81,11 @@ pub struct Neighbour {
 }
 
 impl Neighbour {
+    /// A call that is far behind the last is stale, and its turns are over. But if the next counts on from it, the last was the stale one.
+    fn counts_on(&mut self, counter: u8) -> bool {
+        self.stray_counter.replace(counter) == Some(counter.wrapping_sub(1))
+    }
+
     /// It has not missed its last two beacons, nor been given up since it was heard.
     pub fn is_fresh(&self, now: Instant) -> bool {
         now < self.heard_at + self.interval * 9 / 4
@@ -155,6 +162,7 @@ impl Neighbours {
             terms: Terms::default(),
             address,
             counter: None,
+            stray_counter: None,
             heard_at: Instant::ZERO,
             heard_since: now,
             came_at: now,
@@ -203,6 +211,7 @@ impl Neighbours {
         if let Some((counter, at)) = neighbour.counter {
             match call.counter.wrapping_sub(counter) as i8 {
                 -7..=0 if now < at + REPEATS_WITHIN => return false,
+                ..=0 if now < at + REPEATS_WITHIN && !neighbour.counts_on(call.counter) => return false,
                 ..=0 => {}
                 _ if at < station.listens_since => {}
                 step => neighbour.reception.count(step as u32 - 1, bytes, station.crowding()),
