@@ -57,3 +57,26 @@ def test_a_parked_drone_hands_on_readings_after_it_has_restarted(tmp_path):
 def test_a_mesh_at_one_percent_drains_under_rounds(seed):
     done = play(BINARY, "sim", "--replay", seed)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(
+    "seed", [5000000311, 5000061687, 5000440227, 5000900353, 10000000196, 10000001080, 10023100162, 10900001030]
+)
+def test_a_seed_that_once_failed_on_modems_passes(seed):
+    done = play(BINARY, "sim", "--replay", seed)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+SATURATED = {
+    "lost frames in bursts": 5000901299,
+    "a frame that crosses a call": 5000100767,
+    "a camp that starts together": 13400000006,
+}
+
+
+@pytest.mark.parametrize("seed", SATURATED.values(), ids=SATURATED)
+def test_a_slow_modem_is_saturated_at_no_timing(seed, tmp_path):
+    play(BINARY, "sim", "--replay", seed, "--out", tmp_path / "drawn")
+    for varied in at_timings(tmp_path / "drawn/case.jsonl", range(10), tmp_path):
+        said = play(BINARY, "sim", "--replay", varied).stdout
+        assert "kept    No radio is busy" in said, said

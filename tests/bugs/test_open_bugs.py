@@ -79,11 +79,6 @@ def test_a_seed_of_the_fault_search_passes(seed):
     replay(seed, allowed("seeds.txt")[seed])
 
 
-@pytest.mark.parametrize("seed", allowed("rounds.txt"))
-def test_a_seed_passes_under_rounds(seed):
-    replay(seed, allowed("rounds.txt")[seed])
-
-
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)
 def test_a_kept_case_passes_at_every_timing(case, tmp_path):
     for varied in at_timings(case, range(TIMINGS), tmp_path):
