@@ -63,7 +63,7 @@ def test_a_hidden_crowd_on_lora_is_served_within_five_minutes_of_the_time_that_i
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)
 def test_a_camp_on_lora_saturates_no_radio_at_any_timing(tmp_path):
-    """About one timing in eight does."""
+    """About one timing in twenty does."""
     simulate("light", 72348, tmp_path)
     settings = tmp_path / "72348/workload/workload.toml"
     own = settings.read_text()
