@@ -36,7 +36,7 @@ a LoRa star of 165 had 89% of its readings in time, as before.
 
 ## What failed
 
-- **Fearing a node's own failed tries,** at 8 or 16 times their airtime. Camps stayed at 5 to 8 of 300, against 6. The first tries alone fill the air, before any has failed.
+- **Fearing a node's own failed tries,** at 8 or 16 times their airtime. Camps stayed at 5 to 8 of 300, against 6 (`experiments/feared-failures.patch`). The first tries alone fill the air, before any has failed.
 - **Leaving a turn unused out of fear.** The unused turn was a silence, which added to the fear. A clean pair at 3 kbit/s fell from 84% of its rate to 56%.
 - **Leaving a turn unused if there was no room for the tail after it.** It made no difference.
 - **Shortening a round to the room that is left.** It carried 84 to 88% on that pair, and waiting for room carries 89%.
