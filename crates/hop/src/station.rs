@@ -143,6 +143,11 @@ impl Station {
         }
     }
 
+    /// Whether it is a carrier on a quick modem. A path through it may stand for only seconds, so what is urgent hardly backs off.
+    pub fn is_hurried(&self) -> bool {
+        self.role.is_carrier() && self.timing.is_quick()
+    }
+
     /// Whether other cells keep the channel so busy that losses are likely to be collisions.
     pub fn is_amid_rivals(&self) -> bool {
         self.rival_heard_at.is_some_and(|at| self.now < at + RIVALS_REMEMBERED) && self.floor.is_contended(self.now)

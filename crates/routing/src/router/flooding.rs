@@ -141,7 +141,7 @@ impl Router {
 
     /// Answers the lookups that a gradient has come for, and passes on the rest.
     pub(super) fn spread_lookups(&mut self, now: Instant) {
-        let outlets = Outlets::new(self.role, &self.neighbours, &self.gradients, self.me);
+        let outlets = Outlets::new(self.role, &self.neighbours, &self.gradients, self.me, self.exits());
         let (mut found, mut asks) = (Vec::new(), Vec::new());
         for (key, pending) in self.lookups.standing(now) {
             if self.is_sure_of(key.destination) && !pending.askers.contains(&self.me) {

@@ -27,7 +27,7 @@ const WAITERS_SLOTS: u32 = 8;
 /// Another cell's backlog is remembered for so many frames.
 const REMEMBERED_FOR: u32 = 100;
 /// It takes about so many slots for a hub to learn that another, which it cannot hear, has begun a round.
-const BLIND_SLOTS: u32 = 12;
+pub const BLIND_SLOTS: u32 = 12;
 /// Nobody else is heard between bursts that follow each other closely. So one in this many has a long gap anyway.
 const BURSTS_APART: u32 = 3;
 /// So many slots bring as many joiners as a call can serve.
@@ -100,11 +100,8 @@ impl Parent {
 
     /// The long gap after a burst of readings is only in case of other cells. Unless those are heard, a task need not wait for it.
     pub(super) fn open_gap_to_tasks(&mut self, call: &Call, station: &Station) {
-        if !call.terms.books
-            && !self.pace.is_thrifty()
-            && !hears_bursts(station)
-            && self.has_burst(call, &station.timing)
-        {
+        let is_speculative = !hears_bursts(station) && self.has_burst(call, &station.timing);
+        if !call.terms.books && !self.pace.is_thrifty() && (is_speculative || station.is_hurried()) {
             self.pace.let_urgent_pass(&station.timing);
         }
     }

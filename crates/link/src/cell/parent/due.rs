@@ -11,6 +11,7 @@ use embermesh_hop::timing::{LAG, NEVER, SYNC};
 use embermesh_hop::wire::{CERTIFICATE_BYTES, FRAME_OVERHEAD, KNOCK_BYTES, PLAIN_CALL_BYTES, Rank, Terms};
 
 use super::Parent;
+use super::backlog::BLIND_SLOTS;
 use super::member::Member;
 use crate::Lane;
 use crate::duty::Duty;
@@ -60,6 +61,9 @@ impl Parent {
                 window.min(station.floor.slots_within(URGENT_WITHIN, now).max(2))
             }
             Role::Sensor => station.strain.max(WINDOW * u32::from(has_waited)),
+            _ if station.is_hurried() && self.intake.is_pressed(now) => {
+                (station.strain / 16).max(self.bursts.window).min(BLIND_SLOTS)
+            }
             _ => (station.strain / 16).max(self.bursts.window),
         };
         let mut ticket = self.ticket.filter(|(_, drawn_for)| *drawn_for == lane).map(|(ticket, _)| ticket);

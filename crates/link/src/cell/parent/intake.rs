@@ -23,9 +23,7 @@ const MOST_DEBT: isize = 8;
 const PERCENT_TAKEN_IN: usize = 60;
 /// Turns are held for an urgent message for no longer than this, so that a run of them starves no reading.
 const LONGEST_PRESS: Duration = Duration::from_secs(10);
-/// On a quick modem this is time enough for a burst, and they are then held again.
-const RESPITE: Duration = Duration::from_secs(1);
-/// On any other they are held only while the air is in use for so many thousandths of the time.
+/// Unless the modem is quick, they are held only while the air is in use for so many thousandths of the time.
 const PRESSED_FROM: u32 = 450;
 
 #[derive(Default)]
@@ -38,6 +36,11 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// Whether an urgent message waits here, and is not just one of a long run.
+    pub fn is_pressed(&self, now: Instant) -> bool {
+        self.pressed_since.is_some_and(|at| now < at + LONGEST_PRESS)
+    }
+
     pub fn handle_taken(&mut self, frame_bytes: usize) {
         self.credit -= frame_bytes.saturating_sub(KNOCK_BYTES) as isize;
     }
@@ -66,13 +69,11 @@ impl Parent {
         let is_pressed = !self.pace.books && self.is_pressed(pressing, station);
         let (intake, frame) = (&mut self.intake, timing.frame_bytes as isize);
         intake.pressed_since = is_pressed.then(|| intake.pressed_since.unwrap_or(now));
-        intake.pressed_since.take_if(|at| timing.is_quick() && *at + LONGEST_PRESS + RESPITE < now);
         // On a quick modem, a queue that is less than a burst would leave in exchanges that are mostly delay.
         let longest = if timing.is_quick() { timing.burst() as usize } else { LONGEST_QUEUE };
         let is_behind = bytes > longest * timing.frame_bytes;
         intake.credit = intake.credit.clamp(if is_behind { -MOST_DEBT * frame } else { 0 }, MOST_CREDIT * frame);
-        let is_held =
-            is_behind && intake.credit <= 0 || intake.pressed_since.is_some_and(|at| now < at + LONGEST_PRESS);
+        let is_held = is_behind && intake.credit <= 0 || intake.is_pressed(now);
         if std::mem::replace(&mut intake.is_held, is_held) != is_held {
             self.members.iter_mut().for_each(|member| member.is_held = is_held);
         }

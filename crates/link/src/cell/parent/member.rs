@@ -422,11 +422,9 @@ impl Member {
 
     pub fn back_off(&mut self, station: &mut Station) {
         if let Some(doublings) = self.vigil.failures.checked_sub(EAGER_TRIES) {
-            let doublings = if station.role == Role::Sensor && self.asked.is_some_and(|it| it.rank == Rank::Urgent) {
-                doublings / 2
-            } else {
-                doublings
-            };
+            let is_urgent = self.asked.is_some_and(|it| it.rank == Rank::Urgent);
+            let is_eager = is_urgent && (station.role == Role::Sensor || station.is_hurried());
+            let doublings = if is_eager { doublings / 2 } else { doublings };
             let is_calm = self.vigil.failures <= TRIES && !station.floor.is_contended(station.now);
             let most = if is_calm { CALM_DOUBLINGS } else { MOST_DOUBLINGS };
             let longest = (station.timing.frame() + station.timing.guard()) * (1 << doublings.min(most));

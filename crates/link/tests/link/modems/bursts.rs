@@ -84,3 +84,23 @@ fn a_chain_of_quick_modems_passes_backlogs_on_in_whole_bursts() {
     mesh.flood(5, 4, Lane::Normal);
     within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.125..);
 }
+
+#[test]
+fn endless_tasks_on_a_quick_modem_starve_no_backlog() {
+    let mut mesh = Mesh::star(SUB_GHZ, [Role::Post, Role::Sensor], 2, 0.0);
+    mesh.run_until(60.0);
+    (1..=2).for_each(|sensor| mesh.set_hops(sensor, 1));
+    mesh.flood(1, 0, Lane::Normal);
+    mesh.flood(0, 2, Lane::Urgent);
+    within("share of the rate", share_of_rate(&mut mesh, SUB_GHZ, 1..2), 0.03..);
+}
+
+#[test]
+fn a_score_of_backlogs_make_no_post_with_a_quick_modem_take_bookings() {
+    let mut mesh = star(SUB_GHZ, 1.0, 20, 0.0);
+    run_until_met(&mut mesh);
+    (1..=20).for_each(|sensor| mesh.flood(sensor, 0, Lane::Normal));
+    mesh.tape = Some(Vec::new());
+    mesh.run_until(mesh.seconds() + 60.0);
+    assert!(mesh.tape.iter().flatten().filter_map(Datagram::call).all(|call| !call.terms.books));
+}

@@ -189,3 +189,18 @@ fn a_carrier_that_has_left_a_long_queue_is_given_up_before_its_turns_were_due() 
     mesh.run_until(1050.0);
     assert_eq!(meeting(&mesh), 0);
 }
+
+#[test]
+fn a_drones_task_goes_soon_after_a_jam() {
+    let late = (0..20).map(|step| {
+        let (mut mesh, ends) = (with_drones(1), ARRIVES_S + 2.0 + 0.07 * f64::from(step));
+        let sensor = mesh.add(Role::Sensor, &[SUB_GHZ]);
+        mesh.connect(0, sensor, 0.0..ARRIVES_S, 0.0);
+        mesh.connect(0, sensor, ends..FOREVER, 0.0);
+        mesh.run_until(ARRIVES_S);
+        mesh.send(0, sensor, Lane::Urgent, 180, 1);
+        mesh.run_until(ends + 30.0);
+        mesh.nodes[sensor].received[0].at - ends
+    });
+    within("the mean wait after it", late.sum::<f64>() / 20.0, ..0.3);
+}
