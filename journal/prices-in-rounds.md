@@ -58,7 +58,7 @@ The switches are in `experiments/prices-in-rounds.patch`.
 
 **A few tasks of an order take over five minutes.** A trail is replaced only by a cheaper one, and was priced before its faint link was known. So tasks keep to ways that readings have left.
 
-**Full meshes at 1% still collapse.** In `busy.py` 51, a road of 33 makes 143 meetings, and its readings are a quarter of the bytes of its datagrams. Neither fewer optional meetings nor a price that
+**Full meshes at 1% still collapse.** In `busy.py` 51, a road of 33 makes 143 meetings, and its readings are a seventh of the bytes that it sends. Neither fewer optional meetings nor a price that
 ignores overwork ended a collapse in seeds 9, 51, 66 or 94.
 
 **The LoRa grid** has 96.3% and 99.4% of its readings in time at 65 sensors, on two unused seeds, against 94.8% and 98.2% before. At 80 it has 78% against 64%. Others' changes are in those figures too.
