@@ -40,6 +40,10 @@ The third and fifth rows are within the noise. In 72239 a drone left with a wait
 
 On 28 unused seeds of `light.py` from 81000, the first two changes left every verdict as it was. Nine sent over a tenth fewer bytes, and three over a tenth more.
 
+**A price that never fell.** In the LoRa valley of `lora.rs`, about one timing in sixteen recovered late from its post's absence. Two sensors had taken the collisions of the cold start for a
+faint link to the post. Calls did not count on a link that frames had failed, so they went through one relay for good, which its duty cycle could not bear. Calls now count again once 48 have come.
+In a copy of that mesh, two timings of 16 went from 5,483 s to 3,914 s and from 4,168 s to 3,854 s, and none got over 15 s worse. Eight more drained by 4,123 s, against a limit of 4,530 s.
+
 ## What failed
 
 The switches are in `experiments/prices-in-rounds.patch`.
@@ -60,5 +64,7 @@ The switches are in `experiments/prices-in-rounds.patch`.
 
 **Full meshes at 1% still collapse.** In `busy.py` 51, a road of 33 makes 143 meetings, and its readings are a seventh of the bytes that it sends. Neither fewer optional meetings nor a price that
 ignores overwork ended a collapse in seeds 9, 51, 66 or 94.
+
+**An alert from each of 24 LoRa sensors takes 89 to 146 s,** and an order to them 48 to 89 s. Every cell is then urgent, so none gives way. In the one run that was traced, most long frames to the post were lost.
 
 **The LoRa grid** has 96.3% and 99.4% of its readings in time at 65 sensors, on two unused seeds, against 94.8% and 98.2% before. At 80 it has 78% against 64%. Others' changes are in those figures too.

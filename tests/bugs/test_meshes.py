@@ -53,12 +53,10 @@ def test_a_mesh_delivers_everything(generator, seed, most_kb, tmp_path):
     assert 0 < sent_bytes(seed, tmp_path) <= 1000 * most_kb, line
 
 
-@pytest.mark.xfail(reason="an open bug", raises=BugShows)
 def test_a_hidden_crowd_on_lora_is_served_within_five_minutes_of_the_time_that_it_needs_to_join(tmp_path):
     _, line = simulate("light", 41497, tmp_path)
     assert re.search(r" (\d+) of \1 arrived", line) and ";" not in line, line
-    if "100% in 300" not in line:
-        raise BugShows(line)
+    assert "100% in 300" in line, line
 
 
 @pytest.mark.xfail(reason="an open bug", raises=BugShows)

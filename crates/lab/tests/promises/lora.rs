@@ -188,31 +188,12 @@ fn readings_are_on_time_again_soon_after_a_start_a_power_cut_or_a_dead_relay() {
     recovery(dead_relay(), FAULT_S + 300.0).unwrap();
 }
 
-const TIMINGS: u64 = 16;
-/// An open bug: a relay that has taken too much of the backlog passes it on only as fast as its duty cycle allows.
-const SLOW_TIMINGS: [u64; 3] = [0, 1, 13];
-
-/// Those of the `timings` at which the valley is still late so long after its post is back.
-fn slow_returns(timings: impl Iterator<Item = u64>, within_s: f64) -> Vec<(u64, String)> {
-    let workload = |timing| Workload { seed: absent_post().seed + timing, ..absent_post() };
-    let failure = |timing| Some((timing, recovery(workload(timing), BACK_S + within_s).err()?));
-    Vec::from_iter(timings).into_par_iter().filter_map(failure).collect()
-}
-
 #[test]
 fn and_within_half_an_hour_after_the_post_is_back() {
-    assert_eq!(slow_returns((0..TIMINGS).filter(|timing| !SLOW_TIMINGS.contains(timing)), 1800.0), []);
-}
-
-#[test]
-fn or_at_the_slow_timings_within_45_minutes() {
-    assert_eq!(slow_returns(SLOW_TIMINGS.into_iter(), 2700.0), []);
-}
-
-#[test]
-#[should_panic(expected = "it recovers too slowly")]
-fn the_slow_timings_too_recover_within_half_an_hour() {
-    assert_eq!(slow_returns(SLOW_TIMINGS.into_iter(), 1800.0), [], "it recovers too slowly");
+    let workload = |timing| Workload { seed: absent_post().seed + timing, ..absent_post() };
+    let failure = |timing| Some((timing, recovery(workload(timing), BACK_S + 1800.0).err()?));
+    let failures: Vec<(u64, String)> = (0..16).into_par_iter().filter_map(failure).collect();
+    assert_eq!(failures, []);
 }
 
 #[test]

@@ -29,6 +29,8 @@ const IN_OPEN_TIME: f32 = 0.5;
 const MISSED_LENGTH: f32 = 1.3;
 /// A frame with no more lane bytes than this says nothing, since as many of those go unanswered on a clear link.
 const SHORT_TRIAL: usize = 60;
+/// In calls heard.
+const TRIAL_HOLDS_FOR: u8 = 48;
 /// These are logarithms of odds. The bounds keep a long past from hiding a change.
 const DEARER_FROM: f32 = 2.5;
 const CHEAPER_BELOW: f32 = -1.0;
@@ -46,8 +48,8 @@ pub struct Reception {
     /// The logarithm of the odds for each grade, against the one before it.
     odds: [f32; 2],
     grade: usize,
-    /// This node has sent frames across it.
-    is_tried: bool,
+    /// This node has sent frames across it, and so many more calls must come before those count again.
+    tried_for: u8,
 }
 
 impl Reception {
@@ -59,7 +61,9 @@ impl Reception {
         (self.heard, self.missed) = (self.heard * kept + 1.0, self.missed * kept + missed as f32);
         self.bytes = self.bytes * kept + bytes;
         // Calls are mostly short, and would clear a link as soon as the frames that failed on it had gone another way.
-        if !self.is_tried || self.grade == 0 {
+        // But they are all that can clear one that collisions have made dear, and that is no longer used.
+        self.tried_for = self.tried_for.saturating_sub(1);
+        if self.tried_for == 0 || self.grade == 0 {
             let (usual, colliding) = (MISSED_LENGTH * self.bytes / self.heard, CALLS_COLLIDING * share(load));
             (0..missed).for_each(|_| self.weigh(usual, false, colliding, IN_OPEN_TIME));
             self.weigh(bytes, true, colliding, IN_OPEN_TIME);
@@ -71,7 +75,7 @@ impl Reception {
         if trial.bytes <= SHORT_TRIAL {
             return;
         }
-        self.is_tried = true;
+        self.tried_for = TRIAL_HOLDS_FOR;
         let bytes = trial.bytes + FRAME_OVERHEAD + PLAIN_CALL_BYTES + 2 * Channel::FRAMING_BYTES as usize;
         let (colliding, weight) =
             if was_in_turn { (COLLIDING_IN_TURN, 1.0) } else { (COLLIDING_UNASKED, IN_OPEN_TIME) };
@@ -160,6 +164,17 @@ mod tests {
         (0..56).for_each(|n| reception.count_trial(Trial { bytes: 200, has_arrived: n < 50 }, true, 100));
         (0..20).for_each(|_| reception.count_trial(Trial { bytes: 20, has_arrived: false }, true, 100));
         assert_eq!(reception.hops(), 1);
+    }
+
+    #[test]
+    fn calls_clear_a_link_that_frames_have_failed_only_once_they_have_long_come() {
+        let mut reception = Reception::default();
+        (0..10).for_each(|_| reception.count_trial(Trial { bytes: 200, has_arrived: false }, true, 500));
+        let hops = [40, 400].map(|calls| {
+            (0..calls).for_each(|_| reception.count(0, 60, 100));
+            reception.hops()
+        });
+        assert_eq!(hops, [6, 1]);
     }
 
     #[test]
