@@ -178,6 +178,19 @@ impl Io<'_> {
         self.clock.now()
     }
 
+    /// Whether a duty cycle is short toward `peer` while a message with a route has long been waiting here. News that its
+    /// next edition replaces is shorter, and would take the airtime that the message is saving up for.
+    pub fn would_starve_a_message(&self, peer: NodeId) -> bool {
+        const LATE_MS: u64 = 300_000;
+        let is_late = |flow: &Flow| {
+            let first = flow.custody().first().and_then(|seq| flow.get(seq));
+            first.is_some_and(|held| self.clock.age(held.stamp).least >= LATE_MS)
+        };
+        let ration = self.mesh.neighbours.get(&peer).and_then(|neighbour| neighbour.ration);
+        ration.is_some_and(|ration| !ration.has_plenty)
+            && self.flows.iter().any(|(id, flow)| self.mesh.router.route(id.destination).is_some() && is_late(flow))
+    }
+
     /// Whether the flow is one of this node's application, which is told how its messages end.
     pub fn is_reported(&self, id: FlowId) -> bool {
         id.source == self.me && id.class != Class::Control && port_of(self.flows, id).is_none()

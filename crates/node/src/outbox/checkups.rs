@@ -14,15 +14,12 @@ use embermesh_wire::{Checkup, Figures, Record};
 
 use super::health::Pulse;
 use super::posts::posts;
-use crate::flow::Flow;
 use crate::io::Io;
-use crate::neighbour::Neighbour;
 
 /// It ends any loop among routes that are changing.
 const MOST_HOPS: u8 = 64;
 const MOST_CARRIED: usize = 1024;
 const MOST_HEALTH_BYTES: usize = 256;
-const LATE_MS: u64 = 300_000;
 
 /// The latest checkup of each node that waits here, with when it came. At a post they are verified.
 #[derive(Debug, Default)]
@@ -86,7 +83,7 @@ impl Checkups {
     }
 
     fn hand_checkups_to(&mut self, peer: NodeId, io: &mut Io) {
-        if io.mesh.neighbours().any(|one| one.node == peer && !starves_a_message(one, io)) {
+        if io.mesh.neighbours().any(|one| one.node == peer) && !io.would_starve_a_message(peer) {
             for checkup in self.take(io.now()).filter(|one| one.hops < MOST_HOPS) {
                 io.mesh.tell(
                     peer,
@@ -128,17 +125,6 @@ impl Checkups {
             _ => Vec::new(),
         }
     }
-}
-
-/// Whether a duty cycle is short toward a neighbour while a message has long been waiting here. Checkups are shorter, so they
-/// would take the airtime that it is saving up for.
-fn starves_a_message(toward: &Neighbour, io: &Io) -> bool {
-    let is_late = |flow: &Flow| {
-        let first = flow.custody().first().and_then(|seq| flow.get(seq));
-        first.is_some_and(|held| io.clock.age(held.stamp).least >= LATE_MS)
-    };
-    toward.ration.is_some_and(|ration| !ration.has_plenty)
-        && io.flows.iter().any(|(id, flow)| io.mesh.router().route(id.destination).is_some() && is_late(flow))
 }
 
 #[cfg(test)]
