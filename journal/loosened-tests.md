@@ -1023,3 +1023,5 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | In that file and `test_groups.py`, a cancelled task shows as `skipped`, a restored post resends nothing, and a replaced post's repeat is skipped and not refused. | As strict: the task runs at most once. |
 | In `held_tasks.rs`, the stage is no longer `Waits` after a release. The test of a cancelled file has moved to `waiting_tasks.rs`. | A stored hold is now sent at once. |
 | The tests that count a revoked node's offers add `under_revoked_keys` to `rejected`. | As strict: the counter was split. |
+| The listed seed 10500100534 may also show "a spare is never dropped". | **Looser** by one symptom. The mesh is still draining when the seed ends, on both engines. Contention showed that symptom at 8 timings of 20, and rounds at 9. `found.rs` demands that it drains in two hours. |
+| `rounds.txt` is merged into `seeds.txt`. 5000000077 may show three symptoms fewer, and nine seeds and two cases must now pass. | Stricter. Each that was moved passed at 20 timings, except 5000900353, which saturates a radio at two and is played at its own. |
