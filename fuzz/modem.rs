@@ -1,4 +1,4 @@
-//! A modem's calls, handshakes and frames, spoilt outside and inside their encryption.
+//! The calls, joins and frames of rounds, spoilt outside and inside their seals.
 
 #![no_main]
 

@@ -74,6 +74,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Packing and encryption in the node](packing-in-the-node.md)
 - [A port has flows of its own, and carries no readings](ports.md)
 - [Rounds against the cases that contention had met](rounds-against-old-cases.md)
+- [Deleting the old engine](deleting-the-old-engine.md)
 - [What goes down or sideways in rounds](down-and-sideways.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Work follows what has changed](work-follows-change.md)

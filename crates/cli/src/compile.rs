@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use embermesh_lab::Strain;
-use embermesh_node::Engine;
 use embermesh_workload::Workload;
 
 #[derive(clap::Args)]
@@ -18,9 +17,6 @@ pub struct Args {
     /// Draw the ground, movement and traffic from this seed, not the scenario's own
     #[arg(long)]
     seed: Option<u64>,
-    /// Warn of what this engine cannot carry: contention (the default) or rounds
-    #[arg(long, env = "EMBERMESH_ENGINE")]
-    engine: Option<Engine>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -31,10 +27,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         None => Workload::load(&args.scenario)?,
     };
-    save_and_describe(&workload, args.out.as_deref(), args.engine.unwrap_or_default())
+    save_and_describe(&workload, args.out.as_deref())
 }
 
-pub fn save_and_describe(workload: &Workload, out: Option<&Path>, engine: Engine) -> anyhow::Result<ExitCode> {
+pub fn save_and_describe(workload: &Workload, out: Option<&Path>) -> anyhow::Result<ExitCode> {
     if let Some(out) = out {
         workload.save(out)?;
     }
@@ -46,10 +42,10 @@ pub fn save_and_describe(workload: &Workload, out: Option<&Path>, engine: Engine
         workload.message_count(),
         workload.faults.len(),
     );
-    warn_of_strain(workload, engine);
+    warn_of_strain(workload);
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn warn_of_strain(workload: &Workload, engine: Engine) {
-    Strain::find(workload, engine).iter().for_each(|strain| eprintln!("warning: {strain}"));
+pub fn warn_of_strain(workload: &Workload) {
+    Strain::find(workload).iter().for_each(|strain| eprintln!("warning: {strain}"));
 }

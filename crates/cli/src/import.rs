@@ -101,5 +101,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     for note in &imported.notes {
         eprintln!("note: {note}");
     }
-    save_and_describe(&imported.workload, Some(&out), Default::default())
+    save_and_describe(&imported.workload, Some(&out))
 }

@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "{}: leaves can be played only by `embermesh sim`",
         workload.display()
     );
-    crate::compile::warn_of_strain(&script.workload, embermesh_node::Tuning::from(tuning).engine);
+    crate::compile::warn_of_strain(&script.workload);
     let (program, share) = (std::env::current_exe()?, share.unwrap_or(Share::WHOLE));
     let options = Options { program, workload, out, tuning: tuning.into(), share, emulator, keep_nodes, console: None };
     let mut line = ProgressLine { duration_s: script.workload.duration_s, ..ProgressLine::default() };

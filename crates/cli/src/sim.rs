@@ -103,7 +103,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
     let script = Arc::new(Script::new(Workload::load(workload)?));
-    crate::compile::warn_of_strain(&script.workload, embermesh_node::Tuning::from(args.tuning).engine);
+    crate::compile::warn_of_strain(&script.workload);
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     log_in_virtual_time(args.log_nodes.clone())?;
 

@@ -2,7 +2,7 @@
 //!
 //! [`Policy`], [`Tuning`] and [`Custody`] say what each gains, why it is off, and when to turn it on.
 
-use embermesh_node::{Custody, Engine, Policy, Tuning};
+use embermesh_node::{Custody, Policy, Tuning};
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "tuning")]
@@ -19,20 +19,16 @@ pub struct Args {
     /// Send every message at its full length
     #[arg(long)]
     no_packing: bool,
-    /// How modems share a channel: contention (the default) or rounds
-    #[arg(long, env = "EMBERMESH_ENGINE")]
-    engine: Option<Engine>,
 }
 
 impl From<Args> for Tuning {
-    fn from(Args { policy, no_notices, custody, no_packing, engine }: Args) -> Self {
+    fn from(Args { policy, no_notices, custody, no_packing }: Args) -> Self {
         let default = Self::default();
         Self {
             policy: policy.unwrap_or(default.policy),
             notices: !no_notices,
             packing: !no_packing,
             custody: custody.unwrap_or(default.custody),
-            engine: engine.unwrap_or(default.engine),
         }
     }
 }

@@ -164,11 +164,6 @@ impl Duty {
         })
     }
 
-    /// By lane, how many frames of this airtime could go at once.
-    pub fn frames_in_hand(&self, now: Instant, frame: Duration) -> [u8; 2] {
-        self.seconds_in_hand(now).map(|airtime| (airtime / frame.as_secs_f64()) as u8)
-    }
-
     /// By lane, the airtime that could go at once.
     pub fn in_hand(&self, now: Instant) -> [Duration; 2] {
         self.seconds_in_hand(now).map(|airtime| Duration::from_secs_f64(airtime.clamp(0.0, HOUR_S)))

@@ -36,12 +36,8 @@ pub struct Dialect {
 impl Dialect {
     /// A grant of credit can say that it is a poll.
     pub const POLLING: u64 = 1;
-    /// A modem is preferred to a metered radio.
+    /// A modem is preferred to a metered radio. Only release 0.6.0 asks.
     pub const METERED_LAST: u64 = 1 << 6;
-
-    pub fn ranks_metered_last(self) -> bool {
-        self.features & Self::METERED_LAST != 0
-    }
 
     pub fn has_polling(self) -> bool {
         self.features & Self::POLLING != 0

@@ -247,14 +247,6 @@ impl ReceiveLane {
         self.next
     }
 
-    /// How much is lacking below the last bytes that have come.
-    pub fn missing_bytes(&self) -> u64 {
-        let gaps = self.early.iter().scan(self.next, |end, (&offset, bytes)| {
-            Some(offset.saturating_sub(core::mem::replace(end, (offset + bytes.len() as u64).max(*end))))
-        });
-        gaps.sum()
-    }
-
     fn append(&mut self, offset: u64, bytes: &[u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<(), Malformed> {
         let fresh = bytes.get((self.next - offset) as usize..).unwrap_or_default();
         self.next += fresh.len() as u64;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use embermesh_bundle::{Class, NodeId};
-use embermesh_link::{Engine, sustained_share};
+use embermesh_link::sustained_share;
 use embermesh_pack::Packer;
 use embermesh_phy::load;
 use embermesh_workload::{Radio, Traffic, Workload};
@@ -17,8 +17,6 @@ use crate::airspace::profile;
 /// About what a message's head and seal take, and what each frame and acknowledgement does.
 const HEAD_BYTES: u64 = 28;
 const BARE_BYTES: usize = 12;
-/// The share of the time from which collisions and their repeats fill the rest of a channel.
-const USABLE: f64 = 0.5;
 const TRIED_BODIES: u64 = 100;
 
 /// The node that has the worst of it, on a radio that is asked for too much.
@@ -34,7 +32,7 @@ pub struct Strain {
 }
 
 impl Strain {
-    pub fn find(workload: &Workload, engine: Engine) -> Vec<Self> {
+    pub fn find(workload: &Workload) -> Vec<Self> {
         let is_narrow = workload.radios.iter().any(|radio| radio.collisions || radio.duty_cycle < 1.0);
         if !is_narrow {
             return Vec::new();
@@ -44,9 +42,8 @@ impl Strain {
         let span_s =
             workload.traffic.iter().map(last_s).fold(workload.duration_s / 2.0, f64::max).min(workload.duration_s);
         let links = links_at(workload, span_s / 2.0);
-        let spent_s = spent_s(workload, &links, engine);
+        let spent_s = spent_s(workload, &links);
         let sending_s = Airtimes::from_iter(spent_s.iter().map(|(&key, &[sending_s, _])| (key, sending_s)));
-        let usable = if engine == Engine::Rounds { load::USABLE_AIR } else { USABLE };
         let held_s = Airtimes::from_iter(spent_s.iter().map(|(&key, &[sending_s, idle_s])| (key, sending_s + idle_s)));
         let mut in_earshot_s = held_s.clone();
         for (&(radio, node), spent_s) in &held_s {
@@ -62,7 +59,7 @@ impl Strain {
                 let needed = most_s / span_s;
                 (needed > limit).then(|| Self { radio: radio.name.clone(), node, is_duty_cycle, needed, limit })
             };
-            strains.extend(worst(&in_earshot_s, false, usable).filter(|_| radio.collisions));
+            strains.extend(worst(&in_earshot_s, false, load::USABLE_AIR).filter(|_| radio.collisions));
             strains
                 .extend(worst(&sending_s, true, sustained_share(radio.duty_cycle)).filter(|_| radio.duty_cycle < 1.0));
         }
@@ -89,7 +86,7 @@ fn links_at(workload: &Workload, at_s: f64) -> Links {
 }
 
 /// By radio and node, the time for which it sends, and the further time for which it holds the channel.
-fn spent_s(workload: &Workload, links: &Links, engine: Engine) -> BTreeMap<(usize, NodeId), [f64; 2]> {
+fn spent_s(workload: &Workload, links: &Links) -> BTreeMap<(usize, NodeId), [f64; 2]> {
     let (mut spent, posts) = (BTreeMap::<_, [f64; 2]>::new(), workload.posts());
     let rows = Vec::from_iter(workload.traffic.iter().zip(packed_bytes(workload)));
     for (to, ends) in posts.chunks(1).map(|post| (post[0], post)).chain([(Traffic::BEST_POST, &posts[..])]) {
@@ -98,8 +95,8 @@ fn spent_s(workload: &Workload, links: &Links, engine: Engine) -> BTreeMap<(usiz
             let rarity = if row.kind == Class::Reading { row.every_s / load::RAREST_READINGS_S } else { 0.0 };
             let (mut node, count) = (row.from, row.count as f64);
             while let Some(&Some((next, radio))) = next_hops.get(&node) {
-                let [data_s, answer_s, guard_s] = hop_s(&workload.radios[radio], bytes, engine);
-                let upkeep_s = (rarity - 1.0).max(0.0) * hop_s(&workload.radios[radio], 0, engine).iter().sum::<f64>();
+                let [data_s, answer_s, guard_s] = hop_s(&workload.radios[radio], bytes);
+                let upkeep_s = (rarity - 1.0).max(0.0) * hop_s(&workload.radios[radio], 0).iter().sum::<f64>();
                 let own = spent.entry((radio, node)).or_default();
                 *own = [own[0] + count * data_s, own[1] + count * (guard_s + upkeep_s)];
                 spent.entry((radio, next)).or_default()[0] += count * answer_s;
@@ -143,11 +140,11 @@ fn next_hops(links: &Links, ends: &[NodeId]) -> FxHashMap<NodeId, Option<(NodeId
 }
 
 /// The airtime of a message on one hop, that of its acknowledgements, and the guards after its frames.
-fn hop_s(radio: &Radio, body_bytes: u64, engine: Engine) -> [f64; 3] {
+fn hop_s(radio: &Radio, body_bytes: u64) -> [f64; 3] {
     let (bytes, at_rate_s) = (body_bytes + HEAD_BYTES, |bytes: u64| 8.0 * bytes as f64 / radio.rate_bps as f64);
     let frames = bytes.div_ceil((radio.mtu - BARE_BYTES) as u64) as f64;
     let bare_s = frames * profile(radio).airtime(BARE_BYTES).as_secs_f64();
-    if !(engine == Engine::Rounds && radio.collisions) {
+    if !radio.collisions {
         return [bare_s + at_rate_s(bytes), bare_s, 0.0];
     }
     let data_s = bare_s + at_rate_s(body_bytes + (load::BYTES_AROUND_A_READING - BARE_BYTES) as u64);

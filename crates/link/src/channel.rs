@@ -73,11 +73,6 @@ impl Channel {
         self.price + (datagram_bytes as u64 + Self::FRAMING_BYTES) * self.picos_per_byte / 1000
     }
 
-    /// The longest datagram that takes no more than this.
-    pub fn bytes_within(&self, airtime: Nanos) -> usize {
-        (airtime.saturating_sub(self.price) * 1000 / self.picos_per_byte).saturating_sub(Self::FRAMING_BYTES) as usize
-    }
-
     pub fn rate_bps(&self) -> u64 {
         8_000_000_000_000 / self.picos_per_byte
     }

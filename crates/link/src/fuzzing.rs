@@ -1,6 +1,5 @@
 //! What the fuzzer and the seeded test both run: a meeting in which each end has the keys, and lies.
 
-use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -10,10 +9,9 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_trust::{Authority, Credentials, Roster};
 
 use crate::wire::CallSeal;
-use crate::{Engine, Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
+use crate::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 
-pub const MODEM: [RadioSpec; 1] = [ROUNDS[0].with_engine(Engine::Contention)];
-pub const ROUNDS: [RadioSpec; 1] = [RadioSpec::modem(250_000, 240, Duration::from_millis(1))];
+pub const MODEM: [RadioSpec; 1] = [RadioSpec::modem(250_000, 240, Duration::from_millis(1))];
 pub const IP_RADIOS: [RadioSpec; 2] = [RadioSpec::ip(1_000_000, 1200), RadioSpec::ip(20_000, 240)];
 const MOST_STEPS: usize = 500;
 /// More than this at one instant is a link that spins.
@@ -77,24 +75,21 @@ pub fn converse(radios: &[RadioSpec], bytes: &[u8]) -> usize {
 }
 
 fn reseal(links: &[Link; 2], from: usize, datagram: Vec<u8>, dice: &mut Dice) -> Option<Vec<u8>> {
-    match links.each_ref().map(|link| (link.modems.first()?.as_ref() as &dyn Any).downcast_ref()) {
-        [Some(one), Some(other)] => crate::modem::fuzzing::reseal([one, other], from, datagram, dice),
-        // Lies inside a meeting's encryption are tried where its parcels are opened, in `embermesh_hop`.
-        _ if !links[0].modems.is_empty() => {
-            let seal = CallSeal::of_kind(&PAIR[0].fleet_key(), *datagram.first()?, 240);
-            let mut body = seal.open(&mut { datagram })?.to_vec();
-            dice.spoil(&mut body);
-            Some(seal.seal(&body))
-        }
-        _ => crate::ip::fuzzing::reseal(links.each_ref().map(|link| &link.ip), from, datagram, dice),
+    if !links[0].air(0, Instant::ZERO).is_modem {
+        return crate::ip::fuzzing::reseal(links.each_ref().map(|link| &link.ip), from, datagram, dice);
     }
+    // Lies inside a meeting's encryption are tried where its parcels are opened, in `embermesh_hop`.
+    let seal = CallSeal::of_kind(&PAIR[0].fleet_key(), *datagram.first()?, 240);
+    let mut body = seal.open(&mut { datagram })?.to_vec();
+    dice.spoil(&mut body);
+    Some(seal.seal(&body))
 }
 
 #[cfg(test)]
 #[test]
 fn a_peer_that_has_the_keys_and_lies_breaks_only_its_own_meeting() {
     use rand::{Rng, SeedableRng};
-    for radios in [&IP_RADIOS[..], &MODEM, &ROUNDS] {
+    for radios in [&IP_RADIOS[..], &MODEM] {
         let run = |seed| converse(radios, &rand_chacha::ChaCha8Rng::seed_from_u64(seed).random::<[u8; 2000]>());
         assert!((0..2000).map(run).sum::<usize>() > 1000, "too few meetings got as far as carrying records");
     }

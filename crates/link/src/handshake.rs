@@ -1,8 +1,5 @@
 //! The Noise handshake: an offer and an answer, each within the smallest MTU. Each carries its sender's certificate, and
 //! the versions and features that it speaks.
-//!
-//! On modems the certificates travel apart, so that one serves all who hear it. The two ends then begin *acquainted*, and
-//! each half of their handshake is a quarter as long.
 
 use std::collections::BTreeMap;
 
@@ -37,13 +34,7 @@ pub struct Identity {
 /// An offer that awaits its answer.
 pub struct Offer {
     pub datagram: Vec<u8>,
-    noise: Handshake,
-}
-
-struct Handshake {
-    state: Noise,
-    /// The peer's certificate, if the two began acquainted.
-    known: Option<Certificate>,
+    noise: Noise,
 }
 
 /// An answer, and the session that it yields once a frame shows that the offer was no replay.
@@ -87,75 +78,51 @@ impl Identity {
     }
 
     pub fn offer(&mut self, peer: Party) -> Offer {
-        let mut noise = self.begin(peer, None, true);
+        let mut noise = self.begin(peer, true);
         Offer { datagram: self.write(HANDSHAKE_OFFER, &mut noise), noise }
     }
 
-    /// `None` if the certificate is not genuine.
-    pub fn offer_acquainted(&mut self, peer: Party, certificate: &[u8]) -> Option<Offer> {
-        let mut noise = self.begin(peer, Some(self.check(peer, Wire::from_bytes(certificate).ok()?)?), true);
-        Some(Offer { datagram: self.write(HANDSHAKE_OFFER, &mut noise), noise })
-    }
-
     pub fn answer(&mut self, peer: Party, offer: &[u8]) -> Option<Answer> {
-        let noise = self.begin(peer, None, false);
-        self.answer_with(peer, offer, noise)
-    }
-
-    pub fn answer_acquainted(&mut self, peer: Party, certificate: &[u8], offer: &[u8]) -> Option<Answer> {
-        let noise = self.begin(peer, Some(self.check(peer, Wire::from_bytes(certificate).ok()?)?), false);
-        self.answer_with(peer, offer, noise)
-    }
-
-    fn answer_with(&self, peer: Party, offer: &[u8], mut noise: Handshake) -> Option<Answer> {
+        let mut noise = self.begin(peer, false);
         let terms = self.read(peer, offer, &mut noise)?;
         let datagram = self.write(HANDSHAKE_ANSWER, &mut noise);
-        let session = Session::new(terms, peer.incarnation, noise.state.split());
+        let session = Session::new(terms, peer.incarnation, noise.split());
         Some(Answer { datagram, session, offer: blake3::hash(offer) })
     }
 
     /// A datagram that is not the answer leaves the offer standing.
     pub fn conclude(&self, peer: Party, offer: &mut Offer, answer: &[u8]) -> Option<Session> {
         let terms = self.read(peer, answer, &mut offer.noise)?;
-        Some(Session::new(terms, peer.incarnation, offer.noise.state.split()))
+        Some(Session::new(terms, peer.incarnation, offer.noise.split()))
     }
 
     fn check(&self, peer: Party, certificate: Certificate) -> Option<Certificate> {
         (certificate.node == peer.node && self.credentials.vouches_for(&certificate)).then_some(certificate)
     }
 
-    fn begin(&mut self, peer: Party, known: Option<Certificate>, offering: bool) -> Handshake {
+    fn begin(&mut self, peer: Party, offering: bool) -> Noise {
         let mut prologue = vec![VERSION];
         for party in if offering { [self.party, peer] } else { [peer, self.party] } {
             (party.node, party.incarnation).encode(&mut prologue);
         }
-        if let Some(theirs) = &known {
-            // Noise binds only their keys, which certificates with different rights can share.
-            let own = self.credentials.certificate();
-            for certificate in if offering { [own, theirs] } else { [theirs, own] } {
-                certificate.encode(&mut prologue);
-            }
-        }
-        let their_key = known.as_ref().map(Certificate::exchange_key);
-        let state = Noise::new(&self.own_secrets(), their_key.as_ref(), &prologue, offering, &mut self.secrets);
-        Handshake { state, known }
+        Noise::new(&self.own_secrets(), None, &prologue, offering, &mut self.secrets)
     }
 
     fn own_secrets(&self) -> Secrets {
         Secrets { exchange_secret: self.credentials.exchange_secret(), fleet_key: self.credentials.fleet_key() }
     }
 
-    fn write(&self, kind: u8, noise: &mut Handshake) -> Vec<u8> {
-        let mut payload = if noise.known.is_some() { Vec::new() } else { self.credentials.certificate().to_bytes() };
+    fn write(&self, kind: u8, noise: &mut Noise) -> Vec<u8> {
+        let mut payload = self.credentials.certificate().to_bytes();
         self.repertoire.encode(&mut payload);
-        [&[kind], &noise.state.write(&payload)[..]].concat()
+        [&[kind], &noise.write(&payload)[..]].concat()
     }
 
-    fn read(&self, peer: Party, datagram: &[u8], noise: &mut Handshake) -> Option<(Certificate, Dialect)> {
-        let payload = noise.state.read(datagram.get(1..)?)?;
+    fn read(&self, peer: Party, datagram: &[u8], noise: &mut Noise) -> Option<(Certificate, Dialect)> {
+        let payload = noise.read(datagram.get(1..)?)?;
         let mut payload = Reader::new(&payload);
-        let certificate = noise.known.clone().or_else(|| self.check(peer, payload.get().ok()?))?;
-        let holds_its_key = noise.state.their_key()? == certificate.exchange_key();
+        let certificate = self.check(peer, payload.get().ok()?)?;
+        let holds_its_key = noise.their_key()? == certificate.exchange_key();
         // A later version may append fields.
         holds_its_key.then_some(certificate).zip(self.repertoire.agree(payload.get().ok()?))
     }
@@ -222,38 +189,9 @@ mod tests {
         assert!(honest.answer(captured.party, &captured.offer(honest.party).datagram).is_none());
 
         // Nor with the other's certificate, which is public.
-        let mut noise = captured.begin(honest.party, None, true);
+        let mut noise = captured.begin(honest.party, true);
         let payload = (identity(3).credentials.certificate().clone(), REPERTOIRE).to_bytes();
-        let offer = [&[HANDSHAKE_OFFER], &noise.state.write(&payload)[..]].concat();
+        let offer = [&[HANDSHAKE_OFFER], &noise.write(&payload)[..]].concat();
         assert!(honest.answer(captured.party, &offer).is_none());
-    }
-
-    #[test]
-    fn nor_can_it_where_certificates_travel_apart() {
-        let (mut captured, mut honest, mut victim) = (identity(1), identity(2), identity(3));
-        let [own, honests, victims] = [&captured, &honest, &victim].map(|it| it.credentials.certificate().to_bytes());
-        captured.party = victim.party;
-        let forged = captured.offer_acquainted(honest.party, &honests).unwrap().datagram;
-        assert!([&own, &victims].iter().all(|shown| honest.answer_acquainted(victim.party, shown, &forged).is_none()));
-
-        let foreign = Authority::from_seed([2; 32]).enrol(NodeId(3), Role::Sensor, false, 0, &Roster::default());
-        let foreign = foreign.certificate().to_bytes();
-        assert!([own, foreign].iter().all(|shown| honest.offer_acquainted(victim.party, shown).is_none()));
-        let mut offer = honest.offer_acquainted(victim.party, &victims).unwrap();
-        assert!(captured.answer_acquainted(honest.party, &honests, &offer.datagram).is_none());
-        let answer = victim.answer_acquainted(honest.party, &honests, &offer.datagram).unwrap();
-        assert!(honest.conclude(victim.party, &mut offer, &answer.datagram).is_some());
-    }
-
-    /// A node that is enrolled again in the same generation keeps its key.
-    #[test]
-    fn nobody_can_swap_a_certificate_for_another_with_the_same_key() {
-        let (mut a, mut b) = (identity(1), identity(2));
-        let former = Authority::from_seed([1; 32]).certify(NodeId(1), Role::Post, true, 0).to_bytes();
-        let of_b = b.credentials.certificate().to_bytes();
-        let offer = a.offer_acquainted(b.party, &of_b).unwrap();
-        assert!(b.answer_acquainted(a.party, &former, &offer.datagram).is_none());
-        let offer = b.offer_acquainted(a.party, &former).unwrap();
-        assert!(a.answer_acquainted(b.party, &of_b, &offer.datagram).is_none());
     }
 }

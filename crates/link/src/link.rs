@@ -14,18 +14,15 @@ use crate::cast::Casts;
 use crate::cell::Cell;
 use crate::channel::{ip_airtime, ip_burst};
 use crate::duty::{Duty, Ration, Savings, sustained_share};
-use crate::engine::ModemEngine;
-use crate::handshake::Identity;
 use crate::ip::IpLink;
-use crate::modem::Modem;
 use crate::rota::Rota;
 use crate::wire::FRAME_OVERHEAD;
 use crate::{
-    Air, CastingTurns, Copies, Dialect, Engine, Event, Heard, Lane, LinkReport, Outbound, RadioKind, RadioReport,
-    RadioSpec, Stranger, Transmit,
+    Air, CastingTurns, Copies, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RadioSpec, Stranger,
+    Transmit,
 };
 
-/// Back-offs and the waits for replies take the rest of a modem's time.
+/// Guards, gaps and the waits for replies take the rest of a modem's time.
 const MOST_MODEM_LOAD: f32 = 0.6;
 
 /// A radio's place among those of its kind.
@@ -41,7 +38,7 @@ pub struct Link {
     /// The caller's number for each IP radio.
     ip_radios: Vec<usize>,
     /// The best first.
-    pub(crate) modems: Vec<Box<dyn ModemEngine>>,
+    modems: Vec<Cell>,
     /// By the caller's number.
     places: Vec<Place>,
     duties: Vec<Duty>,
@@ -66,7 +63,7 @@ impl Link {
         let casts = Casts::new(&credentials.fleet_key(), radios.len());
         let ip = IpLink::new(credentials, &ips, now, seed);
         let mut link = Self {
-            modems: modems.into_iter().map(|(radio, spec)| engine_for(&ip.identity, radio, spec, now, seed)).collect(),
+            modems: modems.into_iter().map(|(radio, spec)| Cell::new(&ip.identity, radio, spec, now, seed)).collect(),
             last_speaker: None,
             rota: Rota::new(&ip.identity, radios, now, seed),
             now,
@@ -152,7 +149,7 @@ impl Link {
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
         for modem in &mut self.modems {
-            let duty = &mut self.duties[modem.radio()];
+            let duty = &mut self.duties[modem.radio];
             modem.follow_only_copies(self.now, duty, source);
         }
         let reveille = self.compose_reveille(source, out);
@@ -164,7 +161,7 @@ impl Link {
         let bytes = out.len() + self.specs[transmit.radio].padding.of(out.len());
         let airtime = match self.places[transmit.radio] {
             Place::Ip(place) => ip_airtime(self.ip.channel(place), self.ip.is_measured(place), bytes),
-            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().airtime(bytes)),
+            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel.airtime(bytes)),
         };
         self.duties[transmit.radio].spend(now, airtime);
         self.ration(transmit.radio);
@@ -173,7 +170,7 @@ impl Link {
 
     fn compose(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         for place in 0..self.modems.len() {
-            let radio = self.modems[place].radio();
+            let radio = self.modems[place].radio;
             if self.modems[place].poll_transmit(now, &self.duties[radio], source, out) {
                 return Some(Transmit { radio, to: None });
             }
@@ -189,7 +186,7 @@ impl Link {
         match self.places[radio] {
             Place::Ip(place) => self.ip.sent_cast(place, out.len()),
             Place::Modem(place) => {
-                self.modems[place].sent_cast(out.len());
+                self.modems[place].handle_cast_sent(out.len());
                 self.rota.attend_casts(now);
                 self.casts.handle_sent_on_modem(radio, self.modem_airtime(place, out.len()), now);
             }
@@ -198,21 +195,21 @@ impl Link {
     }
 
     fn modem_airtime(&self, place: usize, bytes: usize) -> Duration {
-        Duration::from_nanos(self.modems[place].channel().airtime(bytes))
+        Duration::from_nanos(self.modems[place].channel.airtime(bytes))
     }
 
     /// When the radio may cast, if it may have something to.
     fn cast_at(&self, radio: usize) -> Option<Instant> {
         let gate = || match self.places[radio] {
             Place::Ip(place) => self.ip.cast_gate(place),
-            Place::Modem(place) => self.modems[place].cast_gate().max(self.casts.clear_at[radio]),
+            Place::Modem(place) => self.modems[place].open_for_cast().max(self.casts.clear_at[radio]),
         };
         self.casts.is_awake[radio].then(|| gate().max(self.allowed(radio)[Lane::Normal as usize]))
     }
 
     /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline(&self.duties[modem.radio()]));
+        let modems = self.modems.iter().filter_map(|modem| modem.poll_deadline());
         let casts = (0..self.places.len()).filter_map(|radio| self.cast_at(radio));
         modems.chain(self.ip.poll_deadline()).chain(casts).chain(self.rota_deadline()).min()
     }
@@ -233,7 +230,7 @@ impl Link {
     /// Says that a peer's cast has just come. The normal lane to it then waits for its turns, where that delays it little.
     pub fn expect_casts(&mut self, radio: usize, turns: CastingTurns) {
         if let Place::Modem(place) = self.places[radio] {
-            self.modems[place].expect_casts(turns);
+            self.modems[place].follow_casts(turns);
             self.rota.attend_casts(self.now);
         }
     }
@@ -384,11 +381,11 @@ impl Link {
     pub fn air(&self, radio: usize, now: Instant) -> Air {
         let (channel, is_modem) = match self.places[radio] {
             Place::Ip(place) => (self.ip.channel(place), false),
-            Place::Modem(place) => (self.modems[place].channel(), true),
+            Place::Modem(place) => (&self.modems[place].channel, true),
         };
         let RadioReport { load, pace, .. } = self.radio_report(radio, now);
         let modem = if let Place::Modem(place) = self.places[radio] { Some(&self.modems[place]) } else { None };
-        let budgeted = modem.and_then(|modem| modem.rationed_to(now));
+        let frugal_share = modem.and_then(|modem| modem.rationed_to());
         Air {
             radio,
             is_modem,
@@ -396,10 +393,10 @@ impl Link {
             frame_bytes: channel.frame_bytes,
             bare_frame: Duration::from_nanos(channel.airtime(FRAME_OVERHEAD)),
             free: ((1.0 - load / if is_modem { MOST_MODEM_LOAD } else { 1.0 }) * pace)
-                .clamp(0.0, self.duties[radio].free(now).min(budgeted.unwrap_or(1.0))),
+                .clamp(0.0, self.duties[radio].free(now).min(frugal_share.unwrap_or(1.0))),
             rationed_to: (now < self.allowed(radio)[Lane::Normal as usize])
                 .then(|| sustained_share(self.specs[radio].duty_cycle) as f32)
-                .or(budgeted),
+                .or(frugal_share),
             turn_within: modem.map_or(Duration::ZERO, |modem| modem.turn_within(now)),
         }
     }
@@ -427,7 +424,7 @@ impl Link {
     fn allowed(&self, radio: usize) -> [Instant; 2] {
         self.duties[radio].allowed(match self.places[radio] {
             Place::Ip(place) => ip_burst(self.ip.channel(place), self.ip.is_measured(place)),
-            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel().frame),
+            Place::Modem(place) => Duration::from_nanos(self.modems[place].channel.frame),
         })
     }
 
@@ -449,20 +446,5 @@ impl Link {
         self.now = self.now.max(now);
         self.ip.advance(now);
         self.modems.iter_mut().for_each(|modem| modem.advance(self.now));
-    }
-}
-
-fn engine_for(
-    identity: &Identity,
-    radio: usize,
-    spec: RadioSpec,
-    now: Instant,
-    seed: [u8; 32],
-) -> Box<dyn ModemEngine> {
-    match spec.kind {
-        RadioKind::Modem { engine: Engine::Rounds, jitter, .. } => {
-            Box::new(Cell::new(identity, radio, spec, jitter, now, seed))
-        }
-        _ => Box::new(Modem::new(identity, radio, spec, now, seed)),
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Reader};
 
-use embermesh_hop::wire::VERSION as ROUNDS_VERSION;
+use embermesh_hop::wire::VERSION as MODEM_VERSION;
 
-use crate::wire::{CallSeal, Incarnation, MODEM_VERSION, VERSION, call_version};
+use crate::wire::{CallSeal, Incarnation, OLD_MODEM_VERSION, VERSION, call_version};
 
 /// One odd call may be noise, or have been overtaken by its sender's restart.
 const LEAST_CALLS: u32 = 3;
@@ -43,10 +43,10 @@ impl fmt::Display for Oddity {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::OtherFleet => write!(f, "a neighbour was enrolled in another fleet"),
-            Self::OtherVersion { node, version: VERSION | ROUNDS_VERSION } => {
+            Self::OtherVersion { node, version: VERSION | MODEM_VERSION } => {
                 write!(f, "only one of this node and node {node} takes their radio for a modem: check the settings")
             }
-            Self::OtherVersion { node, version: MODEM_VERSION } => {
+            Self::OtherVersion { node, version: OLD_MODEM_VERSION } => {
                 write!(f, "node {node} runs release 0.6.0 or an older one on its modem: upgrade that node")
             }
             Self::OtherVersion { node, version } => {

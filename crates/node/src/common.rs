@@ -245,7 +245,7 @@ impl Common {
         for (peer, record) in out {
             if !(may_wait
                 && matches!(record, Record::Query(Query { is_entrusted: true, .. }))
-                && self.talk.air_to(peer).is_some_and(|air| air.is_modem))
+                && self.talk.is_on_a_modem(peer))
             {
                 self.tell(peer, lane_of(id.class), record);
             }

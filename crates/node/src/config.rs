@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embermesh_api::Location;
 use embermesh_bundle::named;
-use embermesh_link::{Engine, RadioSpec};
+use embermesh_link::RadioSpec;
 use embermesh_routing::Policy;
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
@@ -42,21 +42,11 @@ pub struct Tuning {
     /// Whether this node packs what it sends. Without that a weather reading takes 17 times the bytes. Turn it off to
     /// compare, or where a packed length could betray a secret. See journal/packing-bodies.md.
     pub packing: bool,
-    /// How this node's modems share their channels. With rounds a LoRa post serves 150 sensors in place of 24. They are
-    /// off because tasks among carriers, and orders on faint links, do worse. Turn them on where sensors have a steady path
-    /// to a post, and for leaves. See journal/rounds-against-old-cases.md.
-    pub engine: Engine,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            policy: Policy::default(),
-            notices: true,
-            custody: Custody::default(),
-            packing: true,
-            engine: Engine::default(),
-        }
+        Self { policy: Policy::default(), notices: true, custody: Custody::default(), packing: true }
     }
 }
 

@@ -48,7 +48,7 @@ mod tests;
 
 pub use config::{Config, Custody, Tuning};
 pub use core::recover::{OnDisk, OpenError, holdings_on, served_on};
-pub use embermesh_link::{Copies, Engine, RadioSpec, Tariff, Transmit, WAKE_EVERY};
+pub use embermesh_link::{Copies, RadioSpec, Tariff, Transmit, WAKE_EVERY};
 pub use embermesh_routing::Policy;
 pub use embermesh_wire::RecordKind;
 pub use inbox::ServedSoFar;

@@ -218,7 +218,6 @@ impl Talk {
             pressing: round(allowance.pressing),
             lookups_at: allowance.pressing.ready_at(),
             is_modem: allowance.air.is_modem,
-            is_in_rounds: false,
             is_narrow: allowance.air.is_modem
                 && (allowance.price(NEWS_BYTES) > NARROW_FROM_S || allowance.heard >= NARROW_AMONG),
         }

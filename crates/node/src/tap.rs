@@ -55,10 +55,6 @@ impl Outbound for Tap<'_> {
         self.source.has_only_copy(lane)
     }
 
-    fn has_message_for(&mut self, peer: NodeId) -> bool {
-        self.source.has_message_for(peer)
-    }
-
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
         self.source.next_hop(destination)
     }

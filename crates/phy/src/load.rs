@@ -6,5 +6,5 @@ pub const BYTES_AROUND_A_READING: usize = 36;
 pub const PARENTS_BYTES_A_READING: usize = 27;
 /// The share of the time that those and their guards can fill.
 pub const USABLE_AIR: f64 = 0.7;
-/// On either engine, a sensor that reads less often still takes this much, to join and to be kept.
+/// A sensor that reads less often still takes this much, to join and to be kept.
 pub const RAREST_READINGS_S: f64 = 60.0;

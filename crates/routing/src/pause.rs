@@ -23,10 +23,8 @@ pub struct Pace {
     pub lookups_at: Instant,
     /// There is never air for news of other sensors.
     pub is_narrow: bool,
-    /// Records can wait for seconds there, so an answer may be long out of date.
+    /// Records can wait for seconds there, so an answer may be long out of date. Its link is priced by how faint it is, in whole hops.
     pub is_modem: bool,
-    /// Its link is priced by how faint it is, in whole hops.
-    pub is_in_rounds: bool,
 }
 
 /// How much it matters that a record goes at once. On a contested channel the others wait for a frame to share.

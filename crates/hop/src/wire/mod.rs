@@ -19,7 +19,7 @@ pub use frame::{FRAME_OVERHEAD, FrameHead, KNOCK_BYTES, Need, Note, RIDER_BYTES,
 pub use join::{ANSWERS_SPREAD, CERTIFICATE_BYTES, CertificateName, JOIN_BYTES, Join, certificate_name};
 pub use level::Level;
 
-/// What calls bear in place of a version, so that a node with another engine can name their sender.
+/// What calls bear in place of a version, so that a node that cannot read them can name their sender.
 pub const VERSION: u8 = 9;
 pub const CALL: u8 = VERSION << 2;
 pub const JOIN: u8 = CALL | 1;

@@ -83,8 +83,6 @@ pub(super) enum Twist {
         writes: u64,
     },
     Keys(KeyChange),
-    /// From its next start, its modems have the other engine.
-    ChangeEngine(NodeId),
     /// A few bytes of its store go bad.
     Spoil {
         node: NodeId,
@@ -301,7 +299,6 @@ impl Case {
                 Twist::Cancel { .. } => {}
                 Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
                 Twist::Keys(change) => locksmith.change(change, &self.workload, mesh, operator)?,
-                Twist::ChangeEngine(node) => mesh.change_engine(node)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::CutPower { leaf, writes } => mesh.cut_power(leaf, writes)?,
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),

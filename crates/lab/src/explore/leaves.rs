@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId, Role};
-use embermesh_node::{Engine, Tuning};
+use embermesh_node::Tuning;
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Node, Radio, Traffic};
 use rand::seq::IndexedRandom;
@@ -29,7 +29,7 @@ struct Draw {
 }
 
 pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
-    let case = Case::empty(Options { tuning: Tuning { engine: Engine::Rounds, ..tuning }, ..Options::default() });
+    let case = Case::empty(Options { tuning, ..Options::default() });
     let mut draw = Draw { dice: ChaCha8Rng::seed_from_u64(seed), case, relays: Vec::new(), leaves: Vec::new() };
     draw.case.heal_s = draw.pick(&[60.0, 120.0, 300.0]);
     draw.case.workload.seed = seed;

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use embermesh_bundle::{Bar, NodeId};
-use embermesh_node::{Engine, Tariff, Tuning};
+use embermesh_node::{Tariff, Tuning};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, Node, Radio, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -66,10 +66,7 @@ impl Case {
                 Line::WakeEveryS(period_s) => case.workload.wake_every_s = Some(period_s),
                 Line::Radio(radio) => case.workload.radios.push(radio),
                 Line::Node(node) => case.workload.nodes.push(node),
-                Line::Leaf(node) => {
-                    case.workload.leaves.insert(node);
-                    case.options.tuning.engine = Engine::Rounds;
-                }
+                Line::Leaf(node) => _ = case.workload.leaves.insert(node),
                 Line::WithoutBattery(node) => case.workload.without_battery.push(node),
                 Line::Contact(contact) => case.workload.contacts.push(contact),
                 Line::OneWay(contact) => case.one_way.push(contact),

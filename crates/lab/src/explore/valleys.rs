@@ -8,19 +8,13 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::FIRST_VALLEY;
-use super::case::{Case, QUIET_S, Twist};
+use super::case::{Case, QUIET_S};
 use crate::airspace::profile;
 use crate::sim::Options;
 
 /// Each has so many seeds. Add any new one at the end, so that no seed changes its meaning.
-const KINDS: [fn(&mut Draw); 6] = [
-    Draw::share_hubs,
-    Draw::wake_with_the_sun,
-    Draw::cut_a_line,
-    Draw::send_files,
-    Draw::slow_modems,
-    Draw::change_over,
-];
+const KINDS: [fn(&mut Draw); 5] =
+    [Draw::share_hubs, Draw::wake_with_the_sun, Draw::cut_a_line, Draw::send_files, Draw::slow_modems];
 const SEEDS_A_KIND: u64 = 100_000_000;
 const POST: NodeId = NodeId(1);
 const TRUNK: usize = 1;
@@ -52,7 +46,6 @@ pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
     KINDS[((seed - FIRST_VALLEY) / SEEDS_A_KIND) as usize % KINDS.len()](&mut draw);
     draw.traffic();
     draw.faults();
-    draw.case.twists.sort_by(|one, other| one.0.total_cmp(&other.0));
     draw.case
 }
 
@@ -137,16 +130,6 @@ impl Draw {
         let (preamble_us, jitter_ms) = (self.pick(&[0.0, 100_000.0, 250_000.0]), self.pick(&[5.0, 20.0, 100.0, 400.0]));
         let radio = &mut self.case.workload.radios[0];
         (radio.overhead_us, radio.jitter_ms) = (radio.overhead_us + preamble_us, jitter_ms);
-    }
-
-    /// One node after another restarts with the other engine. Until all have, the valley is in two parts.
-    fn change_over(&mut self) {
-        let spread_s = self.pick(&[10.0, 400.0]);
-        for node in self.sensors.clone().into_iter().chain([POST]) {
-            let at_s = 100.0 + self.moment(spread_s);
-            self.case.twists.push((at_s, Twist::ChangeEngine(node)));
-            self.strike(node, FaultKind::Kill, at_s + 0.001, 5.0);
-        }
     }
 
     fn traffic(&mut self) {

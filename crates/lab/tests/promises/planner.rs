@@ -10,7 +10,6 @@ use embermesh_lab::sim::{Mesh, Options, Whereabouts};
 use embermesh_lab::{
     AirRow, Cause, Event, EventKind, Lateness, Record, Script, Shortfall, SlowMessage, Strain, Summary, slowest,
 };
-use embermesh_node::Engine;
 use embermesh_workload::Workload;
 
 const HEAD: &str = r#"
@@ -227,7 +226,7 @@ fn a_scenario_that_exceeds_its_channel_or_its_duty_cycle_says_which_and_where() 
             traffic = [{{ kind = "reading", from = "far", to = 1, bytes = 30, lifetime_s = 600, every_s = 30 }}]
             radios.lora = {{ rate_bps = 5470, delay_ms = 20, mtu = 240, overhead_us = 20000, shared = true, collisions = true, duty_cycle = {duty_cycle} }}"#
         ));
-        Strain::find(&script.workload, Engine::Rounds).iter().map(Strain::to_string).collect::<String>()
+        Strain::find(&script.workload).iter().map(Strain::to_string).collect::<String>()
     };
     assert_eq!(strains(14, 0.1) + &strains(52, 1.0), "");
     assert!(
@@ -246,7 +245,7 @@ fn a_crowd_is_warned_of_by_its_jitter_and_its_packed_bodies_however_rare_its_rea
             traffic = [{{ kind = "reading", from = "sensor", to = 1, {bodies}, lifetime_s = 600, every_s = {every_s} }}]
             radios.lora = {{ rate_bps = 5470, delay_ms = 20, mtu = 240, overhead_us = 20000, shared = true, collisions = true, jitter_ms = {jitter_ms} }}"#
         ));
-        !Strain::find(&script.workload, Engine::Rounds).is_empty()
+        !Strain::find(&script.workload).is_empty()
     };
     assert!(is_strained(400, 0, "bytes = 17", 300));
     assert!(!is_strained(120, 0, "bytes = 17", 300));

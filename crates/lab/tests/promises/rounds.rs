@@ -1,13 +1,11 @@
-//! Sixty LoRa sensors that hear only their post, and hold rounds. That is over twice what contention can serve.
+//! Sixty LoRa sensors that hear only their post, and hold rounds.
 
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_lab::check::Promise;
-use embermesh_lab::explore::{FIRST_VALLEY, Harm, search};
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
-use embermesh_node::{Engine, Tuning};
 use embermesh_workload::{Contact, Fault, FaultKind, Radio, Traffic, Workload};
 
 const POST: NodeId = NodeId(1);
@@ -89,13 +87,4 @@ fn nothing_is_lost_while_the_post_and_its_sensors_are_killed() {
     ];
     let all_at_once = sensors().chain([POST]).map(|node| fault(1500.0, node, FaultKind::PowerLoss));
     assert_recovers(in_turn.chain(of_post).chain(all_at_once).collect(), 1900.0);
-}
-
-#[test]
-fn nothing_is_lost_while_a_valley_changes_to_rounds_or_back() {
-    let first = FIRST_VALLEY + 500_000_000;
-    for engine in [Engine::Contention, Engine::Rounds] {
-        let found = search(first..first + 6, Tuning { engine, ..Tuning::default() }, |_| {});
-        assert_eq!((found.tried, found.failed.get(&Harm::Wrong)), (6, None), "{:#?}", found.failures);
-    }
 }

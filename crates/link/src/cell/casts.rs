@@ -24,7 +24,7 @@ const WIDEST_SPREAD: f32 = 0.9;
 
 impl Cell {
     /// A cast waits for the rounds that this node knows of, and for any answer that it awaits or owes.
-    pub(super) fn open_for_cast(&self) -> Instant {
+    pub fn open_for_cast(&self) -> Instant {
         let answers = self.children.values().filter_map(|child| child.answer_due_by(&self.station));
         let call = self.parent.is_engaged(self.station.now).then_some(self.deadline);
         answers.chain(call).fold(self.station.floor.settled_at(), Instant::max)
@@ -35,7 +35,7 @@ impl Cell {
         self.station.timing.frame() <= LONGEST_FRAME
     }
 
-    pub(super) fn handle_cast_sent(&mut self, bytes: usize) {
+    pub fn handle_cast_sent(&mut self, bytes: usize) {
         self.station.send(bytes, Duration::ZERO);
         if self.avoids_casts() {
             self.station.rush_heard_at = Some(self.station.now);
@@ -44,7 +44,7 @@ impl Cell {
     }
 
     /// The cast counts as overhearing the peer. Tries that wait for turns are far apart, and a few would pass for its leaving.
-    pub(super) fn follow_casts(&mut self, turns: CastingTurns) {
+    pub fn follow_casts(&mut self, turns: CastingTurns) {
         let now = self.station.now;
         self.vigil_mut(turns.peer).into_iter().for_each(|vigil| vigil.hear(now));
         let can_wait = self.avoids_casts() && turns.length * self.depth.into() <= ALL_WAITS;

@@ -12,11 +12,11 @@
 //! | `sides` | which end of a meeting is the parent |
 //! | `sleep` | keeping to sleepers' hours |
 //! | `casts` | making room for groups' files |
-//! | `engine` | the calls that [`Link`](crate::Link) makes |
+//! | `interface` | the calls that [`Link`](crate::Link) makes |
 
 mod casts;
-mod engine;
 mod hush;
+mod interface;
 mod neighbours;
 mod parent;
 mod receive;
@@ -40,18 +40,19 @@ use rand_chacha::ChaCha20Rng;
 use self::hush::Hush;
 use self::neighbours::Neighbours;
 use self::neighbours::beacons::{Beacons, SETTLED_PAUSE, cut_off_pause};
+pub use self::neighbours::choice::Elsewhere;
 use self::neighbours::price::clean_cost;
 use self::parent::Parent;
 use self::sleep::Sleepers;
 use crate::channel::Channel;
 use crate::handshake::Identity;
-use crate::{CastingTurns, Dialect, Event, RadioSpec};
+use crate::{CastingTurns, Dialect, Event, RadioKind, RadioSpec};
 
 pub struct Cell {
     /// Its place among the node's radios.
-    radio: usize,
+    pub radio: usize,
     spec: RadioSpec,
-    channel: Channel,
+    pub channel: Channel,
     identity: Identity,
     station: Station,
     depth: Depth,
@@ -89,8 +90,10 @@ pub struct Cell {
     heard_at: Instant,
     /// As of the last poll.
     deadline: Instant,
-    turned_away: Option<NodeId>,
-    speaker: Option<NodeId>,
+    /// One that is met on a better radio, and has just called on this one.
+    pub turned_away: Option<NodeId>,
+    /// Who sent the last datagram.
+    pub speaker: Option<NodeId>,
     events: VecDeque<Event>,
 }
 
@@ -106,14 +109,8 @@ struct Met {
 }
 
 impl Cell {
-    pub fn new(
-        identity: &Identity,
-        radio: usize,
-        spec: RadioSpec,
-        jitter: Duration,
-        now: Instant,
-        seed: [u8; 32],
-    ) -> Self {
+    pub fn new(identity: &Identity, radio: usize, spec: RadioSpec, now: Instant, seed: [u8; 32]) -> Self {
+        let jitter = if let RadioKind::Modem { jitter, .. } = spec.kind { jitter } else { Duration::ZERO };
         let mut dice = ChaCha20Rng::from_seed(blake3::derive_key("embermesh rounds seed", &(seed, radio).to_bytes()));
         let (channel, identity) = (Channel::new(spec), identity.twin(ChaCha20Rng::from_rng(&mut dice)));
         let timing = Timing::of_modem(spec.rate_bps, spec.mtu, Duration::from_nanos(channel.price), jitter);

@@ -62,7 +62,7 @@ impl Sleepers {
 }
 
 impl Cell {
-    pub(super) fn set_hours_of(&mut self, peer: NodeId, hours: Option<Hours>) {
+    pub fn set_hours_of(&mut self, peer: NodeId, hours: Option<Hours>) {
         match hours {
             Some(hours) => {
                 let is_new = self.sleepers.others.insert(peer, hours).is_none();
@@ -131,7 +131,7 @@ impl Cell {
         Some(hours.next_window(asked_at) + hours.window / 2 - asked_at)
     }
 
-    pub(super) fn follow_reveille(&mut self, hearing: &Hearing) {
+    pub fn follow_reveille(&mut self, hearing: &Hearing) {
         let (now, node) = (self.station.now, hearing.from);
         self.station.rush_heard_at = Some(now);
         self.station.fear_collisions(COLLIDED_IN_A_RUSH);
@@ -147,7 +147,7 @@ impl Cell {
     }
 
     /// How many may want to send a reveille when this node does. A hub has no equals among those that it hears.
-    pub(super) fn rival_sleepers(&self) -> u32 {
+    pub fn rival_sleepers(&self) -> u32 {
         // After a cold start, reveilles are all that has been heard of most.
         let crowd = self.crowd().max(self.sleepers.others.len() as u32);
         // While those collide, nothing shows how many there are.
@@ -157,7 +157,7 @@ impl Cell {
     }
 
     /// A reveille goes in open time, like a knock.
-    pub(super) fn contend_for_reveille(&mut self, is_due: bool) {
+    pub fn contend_for_reveille(&mut self, is_due: bool) {
         let window = Some(self.rival_sleepers()).filter(|crowd| *crowd > FEW).unwrap_or(0);
         let mut ticket = self.sleepers.reveille.take().filter(|_| is_due);
         let has_waited = self.station.now < self.station.floor.free_at();
@@ -165,11 +165,11 @@ impl Cell {
         self.sleepers.reveille = ticket;
     }
 
-    pub(super) fn open_for_reveille(&self) -> Instant {
+    pub fn open_for_reveille(&self) -> Instant {
         self.sleepers.reveille.map_or(Instant::ZERO, |ticket| self.station.floor.time_of(ticket, self.station.now))
     }
 
-    pub(super) fn handle_reveille_sent(&mut self, bytes: usize) {
+    pub fn handle_reveille_sent(&mut self, bytes: usize) {
         self.station.send(bytes, Duration::ZERO);
         self.sleepers.reveille = None;
         self.draw_lot();
@@ -183,7 +183,8 @@ impl Cell {
             || self.children.values().any(|child| now < child.listens_until(&self.station))
     }
 
-    pub(super) fn errands_by(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand> {
+    /// What falls due `by` then, in the lanes that its duty cycle `can_pay` for. A node with errands stays awake.
+    pub fn errands_by(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand> {
         let parents = self.children.iter().map(|(node, child)| (*node, child.wants_at(&self.station), &child.vigil));
         let is_due = |due: &[Instant; 2]| Lane::ALL.iter().any(|it| can_pay[*it as usize] && due[*it as usize] <= by);
         let peers = parents.chain(self.parent.wants_at()).filter(|(_, due, _)| is_due(due));

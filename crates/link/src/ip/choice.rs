@@ -8,7 +8,6 @@ use super::IpLink;
 use super::greeting::Step;
 use super::meeting::PATIENCE;
 use super::peer::Path;
-use crate::Dialect;
 
 /// The longest that one request puts a metered radio ahead of the modems.
 pub const LONGEST_FALLBACK: Duration = Duration::from_secs(60);
@@ -51,12 +50,12 @@ impl IpLink {
     /// Whether a modem would be better than the meeting with a peer, if one is up.
     pub fn is_behind_modems(&self, id: NodeId) -> Option<bool> {
         let meeting = self.peers.get(&id)?.meeting.as_ref().filter(|meeting| meeting.is_up())?;
-        Some(self.is_fallback(id, meeting.send_radio, self.dialect(id)?))
+        Some(self.is_fallback(id, meeting.send_radio))
     }
 
-    /// A modem has met the peer, which speaks this dialect.
-    pub fn make_way(&mut self, id: NodeId, dialect: Option<Dialect>) {
-        self.met_on_modems.extend(dialect.map(|dialect| (id, dialect)));
+    /// A modem has met the peer.
+    pub fn make_way(&mut self, id: NodeId) {
+        self.met_on_modems.insert(id);
         if self.is_behind_modems(id).is_some() || self.link_report(id).is_some_and(|it| self.shuns(id, it.radio)) {
             self.end_meeting(id);
         }
@@ -65,7 +64,7 @@ impl IpLink {
 
     /// No modem meets the peer any longer.
     pub fn resume(&mut self, id: NodeId) {
-        if self.met_on_modems.remove(&id).is_some() && self.link_report(id).is_none() {
+        if self.met_on_modems.remove(&id) && self.link_report(id).is_none() {
             self.greet_where_heard(id);
             self.plan(id);
         }
@@ -107,7 +106,7 @@ impl IpLink {
     }
 
     pub(super) fn hear_fallback_request(&mut self, id: NodeId, seconds: u8) {
-        if self.met_on_modems.contains_key(&id) {
+        if self.met_on_modems.contains(&id) {
             let asked = self.now + Duration::from_secs(seconds.into()).min(LONGEST_FALLBACK);
             self.fallbacks.entry(id).and_modify(|until| *until = asked.max(*until)).or_insert(asked);
         }
@@ -124,13 +123,12 @@ impl IpLink {
 
     /// Whether the peer is met on a modem that is better than this radio.
     pub(super) fn shuns(&self, id: NodeId, radio: usize) -> bool {
-        self.met_on_modems.get(&id).is_some_and(|&dialect| self.is_fallback(id, radio, dialect))
+        self.met_on_modems.contains(&id) && self.is_fallback(id, radio)
     }
 
-    fn is_fallback(&self, id: NodeId, radio: usize, dialect: Dialect) -> bool {
+    fn is_fallback(&self, id: NodeId, radio: usize) -> bool {
         let mut paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths);
-        // Release 0.5.0 would go on calling on a metered radio, and each call is paid for.
-        self.radios[radio].is_metered && dialect.ranks_metered_last() && !self.fallbacks.contains_key(&id)
+        self.radios[radio].is_metered && !self.fallbacks.contains_key(&id)
             || paths.any(|path| path.route.radio == radio && path.faintness.is_faint)
     }
 }

@@ -35,12 +35,11 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_trust::Credentials;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::choice::LONGEST_FALLBACK;
 pub use self::earshot::FEW;
 use self::flapping::{EXCHANGES_TO_BE_OF_USE, Flapping};
-pub use self::meeting::LONGEST_ROUND_TRIP;
 use crate::channel::Channel;
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
 use crate::ip::earshot::{Earshot, THRONG};
@@ -86,7 +85,7 @@ pub struct IpLink {
     pub speaker: Option<NodeId>,
     /// The same, if it was a call that a better meeting stands in the way of.
     pub turned_away: Option<NodeId>,
-    met_on_modems: FxHashMap<NodeId, Dialect>,
+    met_on_modems: FxHashSet<NodeId>,
     /// Until when a metered radio ranks ahead of the modems, for the peers that those have served too slowly.
     fallbacks: BTreeMap<NodeId, Instant>,
     pub strangers: Strangers,
@@ -123,7 +122,7 @@ impl IpLink {
             absent: BTreeSet::new(),
             speaker: None,
             turned_away: None,
-            met_on_modems: FxHashMap::default(),
+            met_on_modems: FxHashSet::default(),
             fallbacks: BTreeMap::new(),
             strangers: Strangers::default(),
             too_old: BTreeMap::new(),
@@ -444,7 +443,7 @@ impl IpLink {
             let is_engaged = peer.meeting.is_some() || peer.greeting.is_some();
             // A sleeper misses nearly all of a metered radio's beacons, and must still call there if its modem fails.
             let radio = &self.radios[index];
-            let is_standby = radio.is_metered && radio.beacons.keeps_hours() && self.met_on_modems.contains_key(&id);
+            let is_standby = radio.is_metered && radio.beacons.keeps_hours() && self.met_on_modems.contains(&id);
             if let Some(path) = peer.path(index).filter(|path| !is_standby && path.has_left(self.now)) {
                 leave(id, path, &mut self.earshots, &mut self.radios);
                 self.plan(id);

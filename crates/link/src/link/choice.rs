@@ -14,7 +14,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::Link;
 use crate::Event;
-use crate::engine::Elsewhere;
+use crate::cell::Elsewhere;
 
 impl Link {
     /// Whether the node has both a modem and a metered radio.
@@ -39,7 +39,7 @@ impl Link {
 
     /// Follows any datagram that a radio has been given. Its `speaker` on an IP radio may have become faint, or clear.
     pub(super) fn review_choice(&mut self, speaker: Option<NodeId>) {
-        let on_modem = self.modems.iter_mut().find_map(|modem| modem.take_turned_away());
+        let on_modem = self.modems.iter_mut().find_map(|modem| modem.turned_away.take());
         if let Some(caller) = self.ip.turned_away.take().or(on_modem) {
             self.ip.challenge(caller);
             self.modems.iter_mut().for_each(|modem| modem.challenge(caller));
@@ -52,10 +52,10 @@ impl Link {
         for place in 0..self.modems.len() {
             let others = || self.modems.iter().enumerate().filter(|(other, _)| *other != place);
             // A sound IP radio takes over by its rank or by a fallback. A slower modem has no other way.
-            let on_ip = || self.ip.earshot().filter(|heard| !self.modems[place].has_made_way_in_vain(heard.peer));
+            let on_ip = || self.ip.earshot().filter(|heard| !self.modems[place].made_way_in_vain(heard.peer));
             let elsewhere = || on_ip().chain(others().flat_map(|(_, modem)| modem.earshot()));
             let is_heard = |peer: &NodeId| elsewhere().any(|heard| heard.peer == *peer && heard.is_fresh);
-            for peer in self.modems[place].unanswering().into_iter().filter(is_heard).collect::<Vec<_>>() {
+            for peer in self.modems[place].toiling().into_iter().filter(is_heard).collect::<Vec<_>>() {
                 self.modems[place].challenge(peer);
             }
         }
@@ -85,20 +85,20 @@ impl Link {
         while let Some(event) = self.modems[place].poll_event() {
             match event {
                 Event::Up { peer, .. } => {
-                    self.ip.make_way(peer, self.modems[place].dialect(peer));
+                    self.ip.make_way(peer);
                     while let Some(down) = self.ip.events.pop_front() {
                         self.pass_on(down);
                     }
                     self.modems[..place]
                         .iter_mut()
-                        .for_each(|modem| modem.set_elsewhere(peer, Some(Elsewhere::Slower)));
-                    self.modems[place].set_elsewhere(peer, None);
+                        .for_each(|modem| modem.follow_elsewhere(peer, Some(Elsewhere::Slower)));
+                    self.modems[place].follow_elsewhere(peer, None);
                     self.set_elsewhere(place + 1, peer, Some(Elsewhere::Better));
                 }
                 Event::Down { peer } if !self.is_met_on_a_modem(peer) => {
                     self.ip.resume(peer);
                     if self.ip.is_behind_modems(peer).is_none() {
-                        self.modems.iter_mut().for_each(|modem| modem.set_elsewhere(peer, None));
+                        self.modems.iter_mut().for_each(|modem| modem.follow_elsewhere(peer, None));
                     }
                 }
                 _ => {}
@@ -122,7 +122,7 @@ impl Link {
     /// Tells the modems from `first` on.
     fn set_elsewhere(&mut self, first: usize, peer: NodeId, elsewhere: Option<Elsewhere>) {
         for place in first..self.modems.len() {
-            self.modems[place].set_elsewhere(peer, elsewhere);
+            self.modems[place].follow_elsewhere(peer, elsewhere);
             self.gather_from_modem(place);
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::timing::LAG;
 
 use super::{Link, Place};
 use crate::rota::{Errand, reach};
@@ -23,7 +24,7 @@ impl Link {
     /// Until when the link needs neither its radios nor [`Self::handle_timeout`]. Drain [`Self::poll_transmit`] first.
     pub fn poll_sleep(&self, now: Instant) -> Option<Instant> {
         let by = now + self.rota.window() / 2;
-        let is_engaged = || self.modems.iter().any(|modem| modem.is_engaged(by, self.can_pay(modem.radio(), by)));
+        let is_engaged = || self.modems.iter().any(|modem| modem.is_engaged(by, self.can_pay(modem.radio, by)));
         (self.rota.is_off_duty(now) && !is_engaged()).then(|| self.rota.sleep_until(&self.errands(now), now))?
     }
 
@@ -67,7 +68,7 @@ impl Link {
         let by = now + self.rota.window() / 2;
         let mut errands: Vec<_> = self.ip.errands(by).collect();
         errands.sort_unstable();
-        errands.extend(self.modems.iter().flat_map(|modem| modem.errands(by, self.can_pay(modem.radio(), by))));
+        errands.extend(self.modems.iter().flat_map(|modem| modem.errands_by(by, self.can_pay(modem.radio, by))));
         errands
     }
 
@@ -80,7 +81,7 @@ impl Link {
     pub(super) fn hear_for_rota(&mut self, radio: usize, datagram: &mut [u8]) {
         let (speaker, delay) = match self.places.get(radio) {
             Some(Place::Ip(_)) => (self.ip.speaker.take(), Duration::ZERO),
-            Some(&Place::Modem(place)) => (self.modems[place].take_speaker(), self.modems[place].delay()),
+            Some(&Place::Modem(place)) => (self.modems[place].speaker.take(), LAG / 2),
             None => return,
         };
         self.last_speaker = speaker;
@@ -90,7 +91,7 @@ impl Link {
             match self.places[radio] {
                 Place::Ip(place) if hearing.calls_for_beacon => self.ip.beacon_soon(place),
                 Place::Ip(_) => {}
-                Place::Modem(place) => self.modems[place].hear_reveille(&hearing),
+                Place::Modem(place) => self.modems[place].follow_reveille(&hearing),
             }
             self.post_hours(hearing.from);
             let round_trip = self.link_report(hearing.from).map(|link| link.round_trip).filter(|it| !it.is_zero());
@@ -118,16 +119,17 @@ impl Link {
         }
         self.ip.set_own_hours(self.rota.beacon_hours(), now);
         for place in 0..self.modems.len() {
-            let radio = self.modems[place].radio();
+            let radio = self.modems[place].radio;
             let is_due = self.reveille_due(radio).is_some_and(|at| at <= now);
             self.modems[place].set_own_hours(self.rota.beacon_hours(), now);
-            self.rota.set_rivals(radio, self.modems[place].plan_reveille(is_due));
+            self.modems[place].contend_for_reveille(is_due);
+            self.rota.set_rivals(radio, self.modems[place].rival_sleepers());
         }
         let radio = (0..self.places.len()).find(|&radio| self.reveille_at(radio).is_some_and(|at| at <= now))?;
         *out = self.rota.write(radio, now);
         match self.places[radio] {
             Place::Ip(place) => self.ip.sent_cast(place, out.len()),
-            Place::Modem(place) => self.modems[place].sent_reveille(out.len(), self.rota.crowd(radio)),
+            Place::Modem(place) => self.modems[place].handle_reveille_sent(out.len()),
         }
         Some(Transmit { radio, to: None })
     }
@@ -144,13 +146,13 @@ impl Link {
     fn reveille_at(&self, radio: usize) -> Option<Instant> {
         Some(self.reveille_due(radio)?.max(match self.places[radio] {
             Place::Ip(place) => self.ip.reveille_gate(place),
-            Place::Modem(place) => self.modems[place].reveille_gate(self.rota.crowd(radio)),
+            Place::Modem(place) => self.modems[place].open_for_reveille(),
         }))
     }
 
     fn post_hours(&mut self, peer: NodeId) {
         let hours = self.rota.hours_of(peer);
         self.ip.set_hours(peer, hours);
-        self.modems.iter_mut().for_each(|modem| modem.set_hours(peer, hours));
+        self.modems.iter_mut().for_each(|modem| modem.set_hours_of(peer, hours));
     }
 }

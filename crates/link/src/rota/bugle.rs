@@ -14,7 +14,7 @@ const USUAL_BYTES: usize = 28;
 /// Reveilles take an eighth of a duty cycle at most, and those of a whole crowd a quarter of the air.
 const DUTY_STRETCH: f64 = 8.0;
 const CROWD_STRETCH: f64 = 4.0;
-/// On a modem they collide, and contention carries little more than that quarter in all.
+/// On a modem they collide, and open time carries little more than that quarter in all.
 const CROWD_STRETCH_ON_MODEMS: f64 = 16.0;
 /// Those that nobody waits for all fall in one window, so a crowd's take far less.
 const ROUTINE_STRETCH: u32 = 60;
@@ -37,7 +37,7 @@ pub struct Bugle {
     is_metered: bool,
     /// How many fellows were last heard on this radio.
     pub crowd: u32,
-    /// How many share the air with it, where the radio knows. Those that a hub hears may be hidden from each other.
+    /// How many share the air with it, on a modem. Those that a hub hears may be hidden from each other.
     pub rivals: Option<u32>,
     /// Rivals would otherwise all choose the same window, so it pauses for this many times as long.
     stagger: f32,

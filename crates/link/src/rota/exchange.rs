@@ -169,11 +169,6 @@ impl Rota {
         self.sleeper.iter_mut().for_each(|sleeper| sleeper.stay_until(now + spread + 2 * sleeper.hours.transit()));
     }
 
-    /// How many fellows a radio hears.
-    pub fn crowd(&self, radio: usize) -> u32 {
-        self.bugles[radio].crowd
-    }
-
     /// The reveille that is due on a radio.
     pub fn write(&mut self, radio: usize, now: Instant) -> Vec<u8> {
         let request = |(&to, fellow): (&NodeId, &Fellow)| {

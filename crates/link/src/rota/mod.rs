@@ -177,8 +177,8 @@ impl Rota {
         self.bugles[radio].due()
     }
 
-    pub fn set_rivals(&mut self, radio: usize, rivals: Option<u32>) {
-        self.bugles[radio].rivals = rivals;
+    pub fn set_rivals(&mut self, radio: usize, rivals: u32) {
+        self.bugles[radio].rivals = Some(rivals);
     }
 
     pub fn meet(&mut self, peer: NodeId, round_trip: Duration, now: Instant) {

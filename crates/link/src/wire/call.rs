@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
 pub use embermesh_hop::seal::CallSeal;
-pub use embermesh_hop::wire::{Incarnation, Level, ROLES};
+use embermesh_hop::wire::ROLES;
+pub use embermesh_hop::wire::{Incarnation, Level};
 
 use super::TAG_BYTES;
 

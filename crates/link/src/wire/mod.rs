@@ -8,14 +8,14 @@ mod number;
 mod tests;
 
 pub use ack::{Ack, Detail, Pair, Runs};
-pub use call::{CALL_BYTES, COUNTER_LIFE, Call, CallSeal, Incarnation, Intent, Level, Proof, Purpose, ROLES};
+pub use call::{CALL_BYTES, COUNTER_LIFE, Call, CallSeal, Incarnation, Intent, Level, Proof, Purpose};
 pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, TAG_BYTES};
 pub use number::Truncated;
 
 /// The oldest version that this build speaks, in which it calls and shakes hands. The handshake may agree on a later one.
 pub const VERSION: u8 = embermesh_hop::handshake::DIALECT;
-/// What a modem's calls bear in its place. Their layout is another, so the two kinds of radio cannot meet.
-pub const MODEM_VERSION: u8 = 8;
+/// What the calls of modems bore in its place up to release 0.6.0.
+pub const OLD_MODEM_VERSION: u8 = 8;
 
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;

@@ -250,14 +250,6 @@ impl Outbound for Core {
         own.any(|id| !self.common.flows[id].on_one_disk().is_empty())
     }
 
-    fn has_message_for(&mut self, peer: NodeId) -> bool {
-        let goes_there = |id: FlowId| {
-            self.common.router.route_of(id).is_some_and(|hop| hop.via == peer)
-                || id.source == self.common.me && id.class.is_urgent()
-        };
-        self.common.neighbours.get(&peer).is_some_and(|neighbour| neighbour.turns.enlisted().any(goes_there))
-    }
-
     fn next_hop(&mut self, destination: NodeId) -> Option<NodeId> {
         let router = &self.common.router;
         let is_for_a_post = destination == NodeId::ANY_POST || self.common.keyring.is_post(destination);

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use embermesh_api::status::Counters;
 use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Role, Seq};
 use embermesh_keyring::{Body, Timing};
-use embermesh_link::Engine;
 use embermesh_pack::{Packed, Packer, pack_alone};
 use embermesh_trust::CIPHER_TAG_BYTES;
 use embermesh_wire::Pattern;
@@ -57,7 +56,7 @@ impl Packers {
             // A pattern of one flow would give each member other bytes.
             _ if head.group_tag().is_some() => pack_alone(plain),
             _ if head.len > LONGEST_LEARNT_BYTES => self.pack_part(flow, plain, head.message(seq).start == seq),
-            _ => self.of_flow(flow, io.role, io.tuning.engine).pack(plain, seq, head.room_in(seq), io.counters),
+            _ => self.of_flow(flow, io.role).pack(plain, seq, head.room_in(seq), io.counters),
         };
         let body = if is_private { Body::Private(plain) } else { Body::of(plain, packed.as_ref()) };
         let piece = io.keyring.make_piece(&flow, seq, head, body, buffer);
@@ -78,11 +77,11 @@ impl Packers {
         packed
     }
 
-    fn of_flow(&mut self, flow: FlowId, role: Role, engine: Engine) -> &mut OfFlow {
+    fn of_flow(&mut self, flow: FlowId, role: Role) -> &mut OfFlow {
         let all = &mut self.of_flows;
         let known = all.iter().position(|one| one.flow == flow).and_then(|place| all.remove(place));
         // Sensors that start together would all send a new pattern in the same minute, which a full cell has no room for.
-        let lot = if engine == Engine::Rounds { (flow.source.0.wrapping_mul(0x9e37_79b9) >> 24) as u8 } else { 0 };
+        let lot = (flow.source.0.wrapping_mul(0x9e37_79b9) >> 24) as u8;
         let packer =
             || if flow.class == Class::Reading { Packer::for_series().staggered(lot) } else { Packer::default() };
         all.push_front(known.unwrap_or_else(|| Box::new(OfFlow { flow, packer: packer(), last_pattern: None })));

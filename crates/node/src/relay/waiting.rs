@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant};
-use embermesh_link::Engine;
 use embermesh_wire::Patience;
 
 use super::patience::{IDLE_AFTER, is_receipt_asked_for};
@@ -42,9 +41,7 @@ impl Planner<'_> {
         };
         let by_air = frame * FRAMES_WAITED;
         // Each receipt is to cover some ten readings or more, however seldom they come.
-        let by_period = self.period(flow).unwrap_or_default()
-            * READINGS_COVERED
-            * u32::from(self.common.tuning.engine == Engine::Rounds);
+        let by_period = self.period(flow).unwrap_or_default() * READINGS_COVERED;
         let by_lifetime = (flow.sweep_at? - self.common.now()) / LIFETIME_PARTS;
         (by_air >= WORTH_WAITING && flow.too_old.is_empty() && !is_receipt_asked_for(flow))
             .then(|| Patience::within(by_air.min(Patience::USUAL.span()).max(by_period).min(by_lifetime)))

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, NodeId, Role};
-use embermesh_link::Engine;
 use embermesh_link::Lane;
 use embermesh_routing::{Hop, Pace, Router};
 
@@ -64,13 +63,11 @@ impl Ways {
     pub fn pace(&self, common: &Common, peer: NodeId) -> Pace {
         let (now, uptime) = (common.now(), common.clock.uptime());
         let mut pace = common.talk.pace(peer, now);
-        // The neighbour's own mark comes only with the first sample of its link, and a quiet meeting is not paced again.
-        pace.is_in_rounds = common.tuning.engine == Engine::Rounds && common.talk.is_on_a_modem(peer);
         let has_had_a_post = !(self.lost_at.is_empty() && self.reachable_since.is_empty());
         let is_joined_from_the_start =
             self.lost_at.is_empty() && self.reachable_since.values().any(|&since| uptime < now - since + JOINED_WITHIN);
         pace.is_narrow |= common.role == Role::Sensor
-            && common.talk.air_to(peer).is_some_and(|air| air.is_modem)
+            && common.talk.is_on_a_modem(peer)
             && common.neighbours.get(&peer).is_some_and(|one| one.role == Role::Sensor)
             && (is_joined_from_the_start || has_had_a_post && !self.environs.has_seen_a_carrier());
         pace

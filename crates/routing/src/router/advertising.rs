@@ -279,7 +279,7 @@ impl Router {
 }
 
 fn is_in_rounds(neighbours: &BTreeMap<NodeId, Neighbour>, peer: NodeId) -> bool {
-    neighbours.get(&peer).is_some_and(|one| one.pace.is_in_rounds)
+    neighbours.get(&peer).is_some_and(|one| one.pace.is_modem)
 }
 
 /// Whether news may wait for more to share its frame. What a message may be waiting for, or be misled by, may not.

@@ -31,7 +31,7 @@ impl Router {
     pub(super) fn exits(&self) -> Option<Vec<NodeId>> {
         let knows_all = self.role == Role::Sensor
             && (1..Kind::Carrier.places()).contains(&self.gradients.reachable(Kind::Carrier).count())
-            && self.neighbours.values().all(|one| one.pace.is_in_rounds)
+            && self.neighbours.values().all(|one| one.pace.is_modem)
             && self.knows_whole_island();
         knows_all.then(|| self.hubs().map(|(_, hop)| hop.via).collect())
     }
@@ -116,7 +116,7 @@ impl<'a> Outlets<'a> {
             gradient.candidates.iter().filter(move |one| one.advertised.cost < cost).map(|one| one.via)
         });
         let mut ways = ways_to(self.gradients, Kind::Post).chain(nearer);
-        link.pace.is_in_rounds && link.role == Role::Sensor && !link.is_relay && ways.all(|via| via != peer)
+        link.pace.is_modem && link.role == Role::Sensor && !link.is_relay && ways.all(|via| via != peer)
     }
 
     /// Whether a sensor next to this one, with a lower number, is as near to `hub`, and so will tell it.
@@ -170,7 +170,7 @@ mod tests {
         let (mut router, now) = (Router::new(NodeId(1), Role::Sensor, 0), Instant::ZERO + Duration::from_secs(10));
         for peer in (2..=5).map(NodeId) {
             router.meet(peer, Role::Sensor, 200_000);
-            router.set_pace(peer, Pace { is_modem: true, is_in_rounds: true, ..Default::default() });
+            router.set_pace(peer, Pace { is_modem: true, ..Default::default() });
         }
         for &(hub, peer, hops) in carriers.iter().chain(&[(POST, 2, 1)]) {
             let distance = Distance { serial: Default::default(), cost: hops * router.neighbours[&NodeId(2)].cost };

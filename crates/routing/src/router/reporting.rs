@@ -19,7 +19,7 @@ impl Router {
         if self.role != Role::Sensor {
             return;
         }
-        let is_in_rounds = |peer| self.neighbours.get(&peer).is_some_and(|one| one.pace.is_in_rounds);
+        let is_in_rounds = |peer| self.neighbours.get(&peer).is_some_and(|one| one.pace.is_modem);
         let mut reports = Vec::new();
         for (post, selected) in self.gradients.reachable(Kind::Post).filter(|(_, next)| is_in_rounds(next.via)) {
             // A neighbour advertises no route that it has through this node.

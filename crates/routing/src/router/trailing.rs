@@ -14,7 +14,7 @@ impl Router {
     pub fn leave_trail(&mut self, source: NodeId, next: NodeId) {
         if if source == self.me { self.told_of_me.insert(next) } else { self.trails.tell(source, next) } {
             self.tell_of_trail(next, source, true);
-        } else if self.neighbours.get(&next).is_some_and(|one| one.pace.is_in_rounds && !one.trails_found.is_empty()) {
+        } else if self.neighbours.get(&next).is_some_and(|one| one.pace.is_modem && !one.trails_found.is_empty()) {
             self.talkative.insert(next);
         }
     }
@@ -56,7 +56,7 @@ impl Router {
             return;
         }
         self.learn_trail(destination, hop, now);
-        if self.neighbours.get(&hop.via).is_some_and(|one| one.pace.is_in_rounds) {
+        if self.neighbours.get(&hop.via).is_some_and(|one| one.pace.is_modem) {
             self.trails.note_report(destination, hop.via);
         }
         self.answer_lookups(destination, now);
@@ -166,7 +166,7 @@ mod tests {
         let (peer, destination, now) = (NodeId(2), NodeId(9), Instant::ZERO);
         let mut router = Router::new(NodeId(1), Role::Sensor, 0);
         router.meet(peer, Role::Sensor, 200_000);
-        router.set_pace(peer, crate::Pace { is_modem: true, is_in_rounds: true, ..Default::default() });
+        router.set_pace(peer, crate::Pace { is_modem: true, ..Default::default() });
         let distance = crate::gossip::Distance { serial: Default::default(), cost: 2000 };
         let advert = crate::gossip::Advert { destination, role: Role::Sensor, distance };
         router.hear(peer, Gossip::Adverts(vec![advert]), now);

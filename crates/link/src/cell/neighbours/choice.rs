@@ -7,7 +7,6 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_hop::vigil::Vigil;
 
 use crate::cell::Cell;
-use crate::engine::Elsewhere;
 use crate::ip::FEW;
 
 /// With no other radio, a peer that is faint or deaf is tried for longer.
@@ -25,6 +24,15 @@ const MOST_DOUBLINGS: u32 = 6;
 /// A radio that hears the peer and did not take over may be deaf at the other end. The modem does not make way for it again
 /// until it has earned so many frames, which doubles each time.
 const FRAMES_AFTER_VAIN: u32 = 100;
+
+/// How the radio on which a peer is met compares with this modem.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Elsewhere {
+    Better,
+    Worse,
+    /// The same, but it is a modem, which bars nothing and costs no money.
+    Slower,
+}
 
 /// The peers that are met on another radio, and those for whom this one has made way.
 #[derive(Default)]
@@ -83,7 +91,7 @@ impl Choice {
 }
 
 impl Cell {
-    pub(in crate::cell) fn follow_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
+    pub fn follow_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
         let choice = &mut self.neighbours.choice;
         let former = match elsewhere {
             Some(elsewhere) => choice.elsewhere.insert(peer, elsewhere),
@@ -107,7 +115,7 @@ impl Cell {
     }
 
     /// Those for whom another radio would be better, if there is one.
-    pub(in crate::cell) fn toiling(&self) -> Vec<NodeId> {
+    pub fn toiling(&self) -> Vec<NodeId> {
         let toiling = self.failing().filter(|(_, vigil)| self.tries(vigil) >= MOST_TRIES_BESIDE_ANOTHER);
         toiling.map(|(node, _)| node).collect()
     }
@@ -123,7 +131,7 @@ impl Cell {
         }
     }
 
-    pub(in crate::cell) fn made_way_in_vain(&self, node: NodeId) -> bool {
+    pub fn made_way_in_vain(&self, node: NodeId) -> bool {
         let frames = self.station.timing.frame() * FRAMES_AFTER_VAIN;
         let failure = self.neighbours.choice.failures.get(&node).filter(|failure| !failure.is_taken_over);
         let span = frames.max(self.channel.time_to_earn(frames));

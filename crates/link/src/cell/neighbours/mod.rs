@@ -4,18 +4,22 @@
 //! | --- | --- |
 //! | `beacons` | when this node makes itself known |
 //! | `choice` | making way for another radio |
+//! | `foreign` | telling frames from other networks' packets |
 //! | `joining` | whom it joins or invites, and when |
 //! | `liveness` | how long a silence may last |
 //! | `lull` | putting a beacon off while others join |
 //! | `price` | what a link costs |
 
 pub mod beacons;
-mod choice;
+pub mod choice;
+mod foreign;
 mod joining;
 mod liveness;
 mod lull;
 pub mod price;
 mod standby;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -28,9 +32,9 @@ use embermesh_hop::wire::{CUT_OFF, Call, Depth, Handle, Terms};
 use embermesh_trust::Certificate;
 
 use self::choice::Choice;
+use self::foreign::Overheard;
 pub use self::liveness::TRIES;
 use self::price::Reception;
-use crate::foreign::Overheard;
 use crate::handshake::Identity;
 use crate::strangers::Strangers;
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};

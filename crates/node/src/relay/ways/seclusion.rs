@@ -152,7 +152,7 @@ impl View<'_> {
         let is_as_old = |&(of, age_s): &(NodeId, u16)| {
             of == post && hello.heard_at < lost_at + MISSED_WITHIN + Duration::from_secs(age_s.into())
         };
-        self.talk.air_to(neighbour.node).is_some_and(|air| air.is_modem) && hello.profile.news.iter().any(is_as_old)
+        self.talk.is_on_a_modem(neighbour.node) && hello.profile.news.iter().any(is_as_old)
     }
 
     /// What `taker` gets of a flow that has no route, when the usual ways have failed.

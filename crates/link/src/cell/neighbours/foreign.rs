@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-/// Either engine tells at least so many numbers apart.
+/// Numbers are compared modulo this.
 const NUMBERS: u8 = 32;
 const MOST_PAIRS: usize = 64;
 /// A number that is up to this far ahead of the last has counted upward.

@@ -1,22 +1,20 @@
-//! Puts rounds behind [`Link`](crate::Link).
+//! What [`Link`](crate::Link) asks of one modem. A method that has a namesake there does the same, for this one radio.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_hop::child::Child;
-use embermesh_hop::timing::{LAG, NEVER};
+use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::KNOCK_BYTES;
 
 use super::Cell;
 use super::neighbours::price::clean_cost;
-use crate::channel::Channel;
 use crate::duty::Duty;
-use crate::engine::{Elsewhere, ModemEngine};
 use crate::ip::FEW;
-use crate::rota::{Errand, Hearing, Hours};
+use crate::rota::Hours;
 use crate::strangers::Strangers;
-use crate::{CastingTurns, Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RoundsReport};
+use crate::{Dialect, Event, Heard, Lane, LinkReport, Outbound, RadioReport, RoundsReport};
 
 /// A handshake, two hellos and the short datagrams around them take about so many full frames.
 const MEETING_FRAMES: u32 = 3;
@@ -26,37 +24,31 @@ const CHECKS_PART: u32 = 16;
 const CHECKS_AMID_RIVALS: u32 = 4;
 const MOST_FAREWELLS: usize = 8;
 
-impl ModemEngine for Cell {
-    fn radio(&self) -> usize {
-        self.radio
-    }
-
-    fn channel(&self) -> &Channel {
-        &self.channel
-    }
-
-    fn advance(&mut self, now: Instant) {
+impl Cell {
+    pub fn advance(&mut self, now: Instant) {
         self.note_own_sleep(now);
         self.station.now = self.station.now.max(now);
     }
 
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         self.advance(now);
         self.receive(from, datagram);
     }
 
-    fn handle_timeout(&mut self, now: Instant) {
+    pub fn handle_timeout(&mut self, now: Instant) {
         self.advance(now);
         self.give_up_the_silent();
     }
 
-    fn follow_only_copies(&mut self, now: Instant, duty: &mut Duty, source: &mut dyn Outbound) {
+    /// Lets an only copy draw on the urgent lane's reserve. The caller is asked only while that makes a difference.
+    pub fn follow_only_copies(&mut self, now: Instant, duty: &mut Duty, source: &mut dyn Outbound) {
         duty.lends_reserve = false;
         let is_short = duty.in_hand(now)[Lane::Normal as usize] < 2 * self.station.timing.frame();
         duty.lends_reserve = is_short && source.has_only_copy(Lane::Normal);
     }
 
-    fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut dyn Outbound, out: &mut Vec<u8>) -> bool {
+    /// Returns whether it has left a datagram in `out`. The caller charges that to `duty`.
+    pub fn poll_transmit(&mut self, now: Instant, duty: &Duty, source: &mut dyn Outbound, out: &mut Vec<u8>) -> bool {
         self.advance(now);
         let Some(datagram) = self.transmit(duty, source) else { return false };
         datagram.clone_into(out);
@@ -64,26 +56,26 @@ impl ModemEngine for Cell {
         true
     }
 
-    fn poll_deadline(&self, _: &Duty) -> Option<Instant> {
+    pub fn poll_deadline(&self) -> Option<Instant> {
         Some(self.deadline).filter(|at| *at < NEVER)
     }
 
-    fn poll_event(&mut self) -> Option<Event> {
+    pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
-    fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
+    pub fn wake_by(&mut self, peer: NodeId, lane: Lane, by: Instant) {
         let by = by.max(self.station.now + if lane == Lane::Normal { self.yields_for(peer) } else { Duration::ZERO });
         self.children.get_mut(&peer).into_iter().for_each(|child| child.wake(lane, by));
         self.parent.wake(peer, lane, by);
     }
 
-    fn watch(&mut self, peer: NodeId, watched: bool) {
+    pub fn watch(&mut self, peer: NodeId, watched: bool) {
         self.meetings.entry(peer).and_modify(|met| met.is_watched = watched);
         self.plan_probe(peer);
     }
 
-    fn check(&mut self, peer: NodeId, silence: Duration) {
+    pub fn check(&mut self, peer: NodeId, silence: Duration) {
         let affordable = self.channel.time_to_earn(self.station.timing.airtime(KNOCK_BYTES))
             * CHECKS_PART
             * self.meetings.len() as u32;
@@ -91,39 +83,39 @@ impl ModemEngine for Cell {
         self.vigil_mut(peer).into_iter().for_each(|vigil| vigil.check(silence.max(affordable)));
     }
 
-    fn want(&mut self, peer: NodeId, wanted: bool) {
+    pub fn want(&mut self, peer: NodeId, wanted: bool) {
         if let Some(neighbour) = self.neighbours.all.get_mut(&peer) {
             self.neighbours.has_changed |= std::mem::replace(&mut neighbour.is_wanted, wanted) != wanted;
         }
     }
 
-    fn abandon(&mut self, peer: NodeId) {
+    pub fn abandon(&mut self, peer: NodeId) {
         self.end_meeting(peer);
     }
 
-    fn close(&mut self, peer: NodeId) {
+    pub fn close(&mut self, peer: NodeId) {
         let farewell = self.children.remove(&peer).and_then(|child| child.farewell(&self.station));
         self.farewells.extend(farewell.filter(|_| self.farewells.len() < MOST_FAREWELLS).map(|frame| (frame, None)));
         self.parent.dismiss(peer, self.station.now);
         self.announce_end(peer);
     }
 
-    fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+    pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
         self.identity.ban(node, up_to_generation);
         if self.meetings.get(&node).is_some_and(|met| self.identity.has_banned(&met.certificate)) {
             self.end_meeting(node);
         }
     }
 
-    fn opened_at(&self, peer: NodeId) -> Option<Instant> {
+    pub fn opened_at(&self, peer: NodeId) -> Option<Instant> {
         Some(self.meetings.get(&peer)?.opened_at)
     }
 
-    fn dialect(&self, peer: NodeId) -> Option<Dialect> {
+    pub fn dialect(&self, peer: NodeId) -> Option<Dialect> {
         Some(self.meetings.get(&peer)?.dialect)
     }
 
-    fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
+    pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
         let reception = &self.neighbours.all.get(&peer).filter(|_| self.meetings.contains_key(&peer))?.reception;
         let limit = self.children.get(&peer).map_or_else(|| self.parent.frame_limit(peer), Child::frame_limit);
         Some(LinkReport {
@@ -139,9 +131,9 @@ impl ModemEngine for Cell {
     }
 
     /// Those of whom enough is known to choose among them: a post needs no banner.
-    fn earshot(&self) -> Box<dyn Iterator<Item = Heard<'_>> + '_> {
+    pub fn earshot(&self) -> impl Iterator<Item = Heard<'_>> {
         let (now, crowd) = (self.station.now, self.crowd());
-        Box::new(self.neighbours.all.iter().filter_map(move |(&peer, neighbour)| {
+        self.neighbours.all.iter().filter_map(move |(&peer, neighbour)| {
             let (met, crowd) = (self.meetings.get(&peer), crowd.max(neighbour.terms.crowd.get()));
             (met.is_some() || neighbour.beaconed_at.is_some() || neighbour.role == Role::Post).then(|| Heard {
                 peer,
@@ -157,26 +149,26 @@ impl ModemEngine for Cell {
                 is_fresh: neighbour.is_fresh(now),
                 round: self.station.timing.frame() * MEETING_FRAMES * crowd,
             })
-        }))
+        })
     }
 
     /// A meeting is dear on a modem, so the caller chooses even among a few.
-    fn hears_a_crowd(&self) -> bool {
+    pub fn hears_a_crowd(&self) -> bool {
         self.crowd() > FEW || self.neighbours.all.len() > self.meetings.len()
     }
 
-    fn contenders(&self) -> u32 {
+    pub fn contenders(&self) -> u32 {
         Some(self.crowd())
             .filter(|crowd| *crowd > FEW / 2 && self.station.floor.is_contended(self.station.now))
             .unwrap_or(0)
     }
 
-    fn take_news(&mut self) -> bool {
+    pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.neighbours.has_news)
     }
 
     /// Sensors seldom beacon in a crowd, so there one counts as heard all along.
-    fn heard_since(&self, peer: NodeId) -> Option<Instant> {
+    pub fn heard_since(&self, peer: NodeId) -> Option<Instant> {
         let neighbour = self.neighbours.all.get(&peer)?;
         let is_resident = [self.station.role, neighbour.role] == [Role::Sensor; 2] && self.crowd() > FEW;
         let since = if neighbour.role == Role::Sensor && !self.station.role.is_carrier() {
@@ -187,19 +179,19 @@ impl ModemEngine for Cell {
         Some(if is_resident { Instant::ZERO } else { since })
     }
 
-    fn take_for_resident(&mut self, peer: NodeId) {
+    pub fn take_for_resident(&mut self, peer: NodeId) {
         self.neighbours.all.entry(peer).and_modify(|neighbour| neighbour.heard_since = Instant::ZERO);
     }
 
-    fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
+    pub fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
         self.neighbours.all.get(&peer)?.beaconed_at
     }
 
-    fn strangers(&self) -> &Strangers {
+    pub fn strangers(&self) -> &Strangers {
         &self.neighbours.strangers
     }
 
-    fn report(&self, now: Instant) -> RadioReport {
+    pub fn report(&self, now: Instant) -> RadioReport {
         RadioReport {
             configured_bps: self.spec.rate_bps,
             measured_bps: None,
@@ -221,88 +213,29 @@ impl ModemEngine for Cell {
     }
 
     /// A parent shares out its channel, so no child needs a budget of its own. One that is frugal has only its duty cycle.
-    fn rationed_to(&self, _: Instant) -> Option<f32> {
+    pub fn rationed_to(&self) -> Option<f32> {
         self.parent.is_frugal().then(|| crate::duty::sustained_share(self.spec.duty_cycle) as f32)
     }
 
-    fn turn_within(&self, now: Instant) -> Duration {
+    pub fn turn_within(&self, now: Instant) -> Duration {
         let parents = self.children.values().map(|child| child.terms().wait() + child.terms().pace());
         parents.fold(self.parent.turn_within(now), Duration::max)
     }
 
-    fn set_elsewhere(&mut self, peer: NodeId, elsewhere: Option<Elsewhere>) {
-        self.follow_elsewhere(peer, elsewhere);
-    }
-
-    fn take_turned_away(&mut self) -> Option<NodeId> {
-        self.turned_away.take()
-    }
-
-    fn challenge(&mut self, peer: NodeId) {
+    /// The meeting ends unless the peer answers one of a few probes.
+    pub fn challenge(&mut self, peer: NodeId) {
         if self.meetings.get_mut(&peer).is_some_and(|met| !std::mem::replace(&mut met.is_challenged, true)) {
             self.check(peer, Duration::ZERO);
         }
     }
 
-    fn unanswering(&self) -> Vec<NodeId> {
-        self.toiling()
-    }
-
-    fn has_made_way_in_vain(&self, peer: NodeId) -> bool {
-        self.made_way_in_vain(peer)
-    }
-
-    fn cast_gate(&self) -> Instant {
-        self.open_for_cast()
-    }
-
-    fn sent_cast(&mut self, bytes: usize) {
-        self.handle_cast_sent(bytes);
-    }
-
-    fn expect_casts(&mut self, turns: CastingTurns) {
-        self.follow_casts(turns);
-    }
-
-    fn take_speaker(&mut self) -> Option<NodeId> {
-        self.speaker.take()
-    }
-
-    fn delay(&self) -> Duration {
-        LAG / 2
-    }
-
-    fn set_hours(&mut self, peer: NodeId, hours: Option<Hours>) {
-        self.set_hours_of(peer, hours);
-    }
-
-    fn set_own_hours(&mut self, hours: Option<Hours>, now: Instant) {
+    pub fn set_own_hours(&mut self, hours: Option<Hours>, now: Instant) {
         self.advance(now);
         self.set_hours_of_own(hours);
     }
 
-    fn hear_reveille(&mut self, hearing: &Hearing) {
-        self.follow_reveille(hearing);
-    }
-
-    fn plan_reveille(&mut self, is_due: bool) -> Option<u32> {
-        self.contend_for_reveille(is_due);
-        Some(self.rival_sleepers())
-    }
-
-    fn reveille_gate(&self, _: u32) -> Instant {
-        self.open_for_reveille()
-    }
-
-    fn sent_reveille(&mut self, bytes: usize, _: u32) {
-        self.handle_reveille_sent(bytes);
-    }
-
-    fn errands(&self, by: Instant, can_pay: [bool; 2]) -> Vec<Errand> {
-        self.errands_by(by, can_pay)
-    }
-
-    fn is_engaged(&self, by: Instant, can_pay: [bool; 2]) -> bool {
+    /// Whether it must stay awake whatever its neighbours' hours, since one of them counts on that.
+    pub fn is_engaged(&self, by: Instant, can_pay: [bool; 2]) -> bool {
         can_pay[Lane::Urgent as usize] && self.has_begun(by)
     }
 }
