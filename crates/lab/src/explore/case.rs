@@ -23,6 +23,7 @@ use crate::{EventKind, Manners, Msg, Record, Script, Summary, after};
 
 /// The end of each case, in which nothing but beacons and keep-alives may be on air.
 pub(super) const QUIET_S: f64 = 60.0;
+pub(super) const DAY_S: f64 = 86_400.0;
 /// How long after an overload a mesh has to be as prompt as ever.
 pub(super) const RECOVERY_S: f64 = 60.0;
 const PROMPT_S: f64 = 30.0;
@@ -493,6 +494,11 @@ impl Case {
             }
         }
     }
+}
+
+/// One message, which lives for a day.
+pub(super) fn once(at_s: f64, from: NodeId, to: NodeId, kind: Class, bytes: u64) -> Traffic {
+    Traffic { at_s, from, to, kind, bytes, lifetime_s: DAY_S, count: 1, every_s: 0.0, group: None }
 }
 
 pub(super) fn keeps_its_disk(workload: &Workload, node: NodeId) -> bool {

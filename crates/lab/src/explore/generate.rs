@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
+use super::case::{Case, DAY_S, Demand, QUIET_S, Twist, keeps_its_disk, once};
 use super::drill::{File, Order};
 use super::{
     FIRST_ALARM, FIRST_ANY_POST, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_GROUP, FIRST_JITTER,
@@ -23,7 +23,6 @@ use crate::check::sending_s;
 use crate::sim::Options;
 
 const HOUR_S: f64 = 3600.0;
-const DAY_S: f64 = 86_400.0;
 /// For routes to form, silent holders to be noticed, and short lifetimes to end and be reported.
 const SETTLE_S: f64 = 300.0;
 /// A message for a node that has burnt earns more copies as it ages, and reaches its bound within this.
@@ -213,17 +212,7 @@ impl Draw {
         }
         if sends && starts > 0 {
             let (kind, lifetime_s, every_s) = (Class::Reading, self.pick(&[60.0, 30.0 * DAY_S]), BOOT_EVERY_S);
-            self.workload.traffic.push(Traffic {
-                at_s: 0.9,
-                from: node,
-                to,
-                kind,
-                bytes: 40,
-                lifetime_s,
-                count: starts,
-                every_s,
-                group: None,
-            });
+            self.workload.traffic.push(Traffic { lifetime_s, count: starts, every_s, ..once(0.9, node, to, kind, 40) });
         }
     }
 
@@ -279,17 +268,7 @@ impl Draw {
                 let at_s = if self.chance(0.1) { -100.0 } else { self.moment() };
                 let every_s = milliseconds((self.heal_s - at_s.max(0.0)) / count as f64 * self.pick(&[0.0, 0.1, 1.0]));
                 let lifetime_s = self.pick(&[5.0, 20.0, 60.0, HOUR_S, 30.0 * DAY_S]);
-                self.workload.traffic.push(Traffic {
-                    at_s,
-                    from,
-                    to,
-                    kind,
-                    bytes,
-                    lifetime_s,
-                    count,
-                    every_s,
-                    group: None,
-                });
+                self.workload.traffic.push(Traffic { lifetime_s, count, every_s, ..once(at_s, from, to, kind, bytes) });
             }
         }
     }
@@ -315,17 +294,7 @@ impl Draw {
             let every_s = milliseconds((self.heal_s - at_s) / count as f64 * self.pick(&[0.0, 1.0, 1.0]));
             let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
             if self.workload.posts() != [from] {
-                self.workload.traffic.push(Traffic {
-                    at_s,
-                    from,
-                    to,
-                    kind,
-                    bytes,
-                    lifetime_s,
-                    count,
-                    every_s,
-                    group: None,
-                });
+                self.workload.traffic.push(Traffic { lifetime_s, count, every_s, ..once(at_s, from, to, kind, bytes) });
             }
         }
     }
@@ -341,17 +310,7 @@ impl Draw {
             let lifetime_s = self.pick(&[5.0, 20.0, 60.0, DAY_S, 30.0 * DAY_S]);
             let cancel_s = self.chance(0.2).then(|| self.heal_s.min(at_s + self.pick(&[0.01, 1.0, 10.0])));
             let (from, to, kind, count) = (nodes[0], members[0], Class::Task, size as u64);
-            self.workload.traffic.push(Traffic {
-                at_s,
-                from,
-                to,
-                kind,
-                bytes,
-                lifetime_s,
-                count,
-                every_s: 0.0,
-                group: None,
-            });
+            self.workload.traffic.push(Traffic { lifetime_s, count, ..once(at_s, from, to, kind, bytes) });
             let mut order =
                 Order { at_s, members, bytes: bytes as usize, lifetime_s, cancel_s, repeat_s: None, file: None };
             if self.workload.seed >= super::FIRST_ROLLOUT {

@@ -10,13 +10,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::case::{Case, Demand, QUIET_S, Twist};
+use super::case::{Case, DAY_S, Demand, QUIET_S, Twist, once};
 use crate::sim::Options;
 
 const POST: NodeId = NodeId(1);
 const TRUNK: usize = 1;
 const SETTLE_S: f64 = 900.0;
-const DAY_S: f64 = 86_400.0;
 /// The 30 s are demanded from this rate up, with no duty cycle and little loss.
 const PROMPT_FROM_BPS: u64 = 50_000;
 
@@ -87,15 +86,10 @@ impl Draw {
                 let lifetime_s = self.pick(&[5.0, 20.0, 60.0, DAY_S, 30.0 * DAY_S]);
                 let row = self.case.workload.traffic.len();
                 self.case.workload.traffic.push(Traffic {
-                    at_s,
-                    from,
-                    to,
-                    kind,
-                    bytes,
                     lifetime_s,
                     count,
                     every_s,
-                    group: None,
+                    ..once(at_s, from, to, kind, bytes)
                 });
                 if kind == Class::Task && self.dice.random_bool(0.1) {
                     let cancel_s = at_s.max(0.0) + self.pick(&[0.01, 1.0, 10.0]);

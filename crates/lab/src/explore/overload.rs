@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::case::{Case, Demand, QUIET_S, RECOVERY_S, Twist};
+use super::case::{Case, Demand, QUIET_S, RECOVERY_S, Twist, once};
 use crate::airspace::profile;
 use crate::sim::Options;
 
@@ -99,17 +99,7 @@ impl Draw {
                 (other, post, Class::Reading, READING_BYTES)
             };
             let at_s = (self.dice.random_range(span_s.clone()) * 1000.0).floor() / 1000.0;
-            self.case.workload.traffic.push(Traffic {
-                at_s,
-                from,
-                to,
-                kind,
-                bytes,
-                lifetime_s,
-                count: 1,
-                every_s: 0.0,
-                group: None,
-            });
+            self.case.workload.traffic.push(Traffic { lifetime_s, ..once(at_s, from, to, kind, bytes) });
         }
     }
 

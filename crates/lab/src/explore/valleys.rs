@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::FIRST_VALLEY;
-use super::case::{Case, QUIET_S};
+use super::case::{Case, QUIET_S, once};
 use crate::airspace::profile;
 use crate::sim::Options;
 
@@ -21,7 +21,6 @@ const TRUNK: usize = 1;
 const HEAL_S: f64 = 600.0;
 /// A case ends within the hour, at which questions are renewed.
 const SETTLED_S: f64 = 3300.0;
-const DAY_S: f64 = 86_400.0;
 /// A reading and its answer take about so many bytes on each hop. All of them take this share of what one radio may send.
 const HOP_BYTES: usize = 120;
 const LOAD: f64 = 0.12;
@@ -195,8 +194,4 @@ impl Draw {
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.dice).expect("there is a choice")
     }
-}
-
-fn once(at_s: f64, from: NodeId, to: NodeId, kind: Class, bytes: u64) -> Traffic {
-    Traffic { at_s, from, to, kind, bytes, lifetime_s: DAY_S, count: 1, every_s: 0.0, group: None }
 }

@@ -3,7 +3,7 @@
 use embermesh_bundle::{Class, NodeId, PIECE_BYTES, Role};
 use embermesh_workload::{Fault, FaultKind, Traffic};
 
-use super::{DAY_S, Draw, HOUR_S, milliseconds};
+use super::{DAY_S, Draw, HOUR_S, milliseconds, once};
 
 /// Long enough for one post after another to be passed over.
 pub(super) const STALLS_S: f64 = 600.0;
@@ -34,17 +34,7 @@ impl Draw {
             let (from, to, at_s) = (self.pick(&sources), Traffic::BEST_POST, self.moment());
             let every_s = milliseconds((self.heal_s - at_s) / count as f64 * self.pick(&[0.0, 1.0, 1.0]));
             let lifetime_s = self.pick(&[5.0, 20.0, 60.0, HOUR_S, 30.0 * DAY_S, 30.0 * DAY_S]);
-            self.workload.traffic.push(Traffic {
-                at_s,
-                from,
-                to,
-                kind,
-                bytes,
-                lifetime_s,
-                count,
-                every_s,
-                group: None,
-            });
+            self.workload.traffic.push(Traffic { lifetime_s, count, every_s, ..once(at_s, from, to, kind, bytes) });
         }
     }
 
