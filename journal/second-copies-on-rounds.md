@@ -19,7 +19,8 @@ A source that reads every ten minutes trusts its next hop for up to 640 s, and m
 after its sync, and the source keeps the reading until its receipt. We burnt either node from 0 to 600 s after the signal, with the hop cut off from the post.
 
 **Two fires did.** Nothing probed such a hop, so a source that burnt 150 s after it took the reading along. The guarantee allows that only within about two minutes, and 0.6.0 trusted a hop for 100 s.
-The source now probes the hop after 50 s of silence, as it does a mirror. Its siblings hear the answer, so a cell pays for one probe. The cost on a large sector of relays was not measured.
+The source now probes the hop after 50 s of silence, as it does a mirror. Its siblings hear the answer, so a cell pays for one probe. In `sector.toml` with a reading every ten minutes, the bytes on air
+stayed at 10.90 MB, but most of its sensors hear a mast. The cost in a deep tree of relays was not measured.
 
 ## A burnt source's backlog
 

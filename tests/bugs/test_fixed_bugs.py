@@ -19,7 +19,17 @@ def test_a_broken_binary_does_not_pass_for_an_open_bug(line):
 
 
 @pytest.mark.parametrize(
-    "seed", [1999500987, 1999824794, 10400001238, 11000001719, 11000002096, 11000700902, 20000103420]
+    "seed",
+    [
+        1999500987,
+        1999824794,
+        5041000082,
+        10400001238,
+        11000001719,
+        11000002096,
+        11000700902,
+        20000103420,
+    ],
 )
 def test_a_seed_that_once_failed_passes(seed):
     done = play(BINARY, "sim", "--replay", seed)
