@@ -204,6 +204,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Rounds on modems](rounds-on-modems.md)
 - [Rounds in trees](rounds-in-trees.md)
 - [Rounds among carriers](rounds-among-carriers.md)
+- [Tasks among carriers, and against a backlog](tasks-among-carriers.md)
 - [Keeping a modem under 90% when it cannot hear what keeps it busy](unheard-airtime.md)
 - [Rounds where the mesh is calm](rounds-when-calm.md)
 - [Rounds on real processes, and the jitter that nobody states](rounds-on-real-processes.md)
