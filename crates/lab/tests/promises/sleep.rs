@@ -114,18 +114,19 @@ fn a_backlog_on_ip_radios_keeps_its_relays_awake_and_they_then_sleep_again() {
     backlog_crosses_in_one_waking(&radios()[..1]);
 }
 
-/// An open bug: see docs/known-issues.md.
+/// An open bug, which shows at some timings only: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "part of it waits")]
 fn a_backlog_on_modems_keeps_its_relays_awake_and_they_then_sleep_again() {
-    backlog_crosses_in_one_waking(&radios()[1..]);
+    let [_, modem] = radios();
+    backlog_crosses_in_one_waking(&[20.0, 5.0, 10.0, 15.0, 25.0].map(|delay_ms| Radio { delay_ms, ..modem.clone() }));
 }
 
 fn backlog_crosses_in_one_waking(radios: &[Radio]) {
     let (roles, links) = chain(5);
     play_on(radios, &roles, &links, 30.0, |mesh| {
         let ids: Vec<_> = (0..30).map(|_| mesh.send(5, 1, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
-        assert!(mesh.run_until(40.0, |mesh| !mesh.delivered(1).is_empty()));
+        assert!(mesh.run_until(40.0, |mesh| !mesh.delivered(1).is_empty()), "even the first part of it waits");
         let has_arrived = |mesh: &mut Harness| mesh.delivered(1).len() == ids.len();
         let is_prompt = mesh.run_until(25.0, has_arrived);
         assert!(mesh.run_until(300.0, has_arrived));
