@@ -21,6 +21,7 @@ This file has the causes that belong to no one part of rounds. Each was found by
 | A source that was saving up its airtime took its silent parent for gone, and so accepted every reading. | Silence says nothing unless one has spoken. | two tests in `custody/full_air.rs` | a reading is on one disk for 850 s | under 180 s |
 | Lookups and beacons took all that a relay at 1% earned, and its join waited for hours. | What is cheap must not starve what is dear. A join that has waited five minutes spends the reserve. | seeds 5030001424 and 5030001332 | never drain at 6 timings of 6, and at 18 of 20 | at none of 8, and at 1 of 8 |
 | Checkups took half of a relay's airtime, while its reading waited for 50 minutes. | The same. While a message that has a route is five minutes old, checkups wait and others' summaries are dropped. | case 5000400683 | does not drain at 5 timings of 12 | at 6 of 40 with the first, and none with both |
+| A parent gave up a meeting before its hello had come. The child heard its beacons, awaited the hello, and said nothing for up to an hour. | Every wait has a bound. A child with no route probes once if no record has come. | seeds 5060000394 and 5060006133 | silent at 3 timings of 8 each | at none of 30 |
 | A question about a doubt waited in a lane for longer than the task was newer than the loss, and each repeat waited for the airtime that the last had spent. | Ask again only once the path has rested. | seed 10000000404 | needless doubt at 12 timings of 24 | at 3 to 6, and contention at none of 10 |
 
 ## What failed

@@ -36,6 +36,8 @@ pub struct Vigil {
     pub listens_at: [Instant; 2],
     /// A probe is due then, unless the peer is heard first.
     check_at: Instant,
+    /// One is due then however much is heard of the peer, since their meeting has brought no record yet.
+    pub confirm_at: Instant,
     /// The tries that have failed in a row, and those of them since the peer was heard.
     pub failures: u8,
     /// Its failures, less a few for each success. It grows where most tries fail.
@@ -54,6 +56,7 @@ impl Vigil {
             usual_silence: Duration::MAX,
             listens_at: [Instant::ZERO; 2],
             check_at: NEVER,
+            confirm_at: NEVER,
             failures: 0,
             toil: 0,
             failing_since: now,
@@ -69,6 +72,7 @@ impl Vigil {
 
     pub fn handle_answer(&mut self, now: Instant) {
         self.hear(now);
+        self.confirm_at = if self.confirm_at <= now { NEVER } else { self.confirm_at };
         (self.proven_at, self.failures, self.toil) = (now, 0, self.toil.saturating_sub(FAIR_FAILURES));
     }
 
@@ -109,6 +113,7 @@ impl Vigil {
     pub fn probe_at(&self) -> Instant {
         // A peer that is heard may have given up the meeting.
         self.check_at
+            .min(self.confirm_at)
             .min(self.heard_at + self.usual_silence)
             .min(self.proven_at + self.usual_silence.saturating_mul(2).max(LEAST_UNPROVEN))
     }

@@ -175,6 +175,7 @@ impl Cell {
         self.neighbours.strangers.forget(crate::Oddity::Unanswering { node: peer });
         self.neighbours.has_changed = true;
         self.plan_probe(peer);
+        self.await_hello(peer);
     }
 
     /// Ends any meeting or join with a peer, and tells it nothing.

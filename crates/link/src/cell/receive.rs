@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_hop::child::{self, Child};
+use embermesh_hop::timing::NEVER;
 use embermesh_hop::wire::{ANSWERS_SPREAD, CUT_OFF, Call, FrameHead, Handle, Hold, JOIN, Join};
 use embermesh_trust::Certificate;
 
@@ -230,7 +231,10 @@ impl Cell {
                     self.parent.unseat(node);
                     self.begin_meeting(Certificate::from_bytes(&certificate).ok()?, dialect, now);
                 }
-                child::Event::Record(lane, bytes) => self.deliver(node, lane, bytes),
+                child::Event::Record(lane, bytes) => {
+                    self.children.entry(node).and_modify(|child| child.vigil.confirm_at = NEVER);
+                    self.deliver(node, lane, bytes);
+                }
                 child::Event::Over => self.end_meeting(node),
             }
         }

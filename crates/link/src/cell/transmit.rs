@@ -267,6 +267,7 @@ impl Cell {
         }
         if (depth == CUT_OFF) != (former == CUT_OFF) {
             self.expect_neighbours();
+            self.children.values_mut().for_each(|child| child.vigil.confirm_at = NEVER);
             match self.crowd() {
                 crowd if crowd > FEW && depth != CUT_OFF && self.station.role == Role::Sensor => {
                     self.beacons.settle(depth, crowd, duty, &mut self.station);

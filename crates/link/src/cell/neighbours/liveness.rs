@@ -6,6 +6,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_hop::child::Child;
 use embermesh_hop::timing::NEVER;
 use embermesh_hop::vigil::{Patience, Vigil};
+use embermesh_hop::wire::CUT_OFF;
 
 use super::Neighbour;
 use crate::Oddity;
@@ -43,6 +44,9 @@ const LEAST_SILENCE: Duration = Duration::from_secs(4);
 const LONGEST_JAM: Duration = Duration::from_secs(45);
 /// Those that have been gone for so many of their intervals are forgotten.
 const FORGOTTEN_AFTER: u32 = 8;
+/// A hello comes within this time, and that in which a duty cycle earns so many frames.
+const HELLO_WITHIN: Duration = Duration::from_secs(75);
+const HELLO_FRAMES: u32 = 8;
 const ROLL_EVERY: Duration = Duration::from_secs(60);
 
 impl Cell {
@@ -71,6 +75,15 @@ impl Cell {
         }
         let silence = silence.max(self.channel.time_to_earn(frame) * 4);
         self.vigil_mut(node).into_iter().for_each(|vigil| vigil.usual_silence = silence);
+    }
+
+    /// A node says nothing more until it has its peer's hello. So if a parent gave the meeting up before that had come, the child would
+    /// not find out, and with no route it would send no beacon either. A crowd's hellos may just be queuing.
+    pub(in crate::cell) fn await_hello(&mut self, node: NodeId) {
+        let within = HELLO_WITHIN + self.channel.time_to_earn(self.station.timing.frame()) * HELLO_FRAMES;
+        if let Some(child) = self.children.get_mut(&node).filter(|child| child.terms().crowd.get() <= FEW) {
+            child.vigil.confirm_at = if self.depth == CUT_OFF { self.station.now + within } else { NEVER };
+        }
     }
 
     /// The radio has heard something.
