@@ -174,6 +174,8 @@ impl Parent {
         let member = &mut self.members[usize::from(seat)];
         if member.joining.is_none() {
             member.vigil.handle_answer(station.now);
+            // The toil that ended its last meeting would end the next at its first failure.
+            member.vigil.toil *= u8::from(member.meeting.is_some());
             (member.farewell, member.asked, member.rests_until) = (None, None, station.now);
         }
         Some(member)
