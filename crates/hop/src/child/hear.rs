@@ -111,6 +111,11 @@ impl Child {
         events
     }
 
+    /// Whether its parent has given a sign of having forgotten their meeting, and none since of keeping it.
+    pub fn is_doubted(&self) -> bool {
+        self.disowned > 0
+    }
+
     fn hear_welcome(&mut self, welcome: &Welcome, station: &Station, events: &mut Vec<Event>) {
         self.seat = Some(welcome.seat);
         let Some(joining) = &mut self.joining else { return };

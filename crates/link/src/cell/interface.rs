@@ -222,13 +222,6 @@ impl Cell {
         parents.fold(self.parent.turn_within(now), Duration::max)
     }
 
-    /// The meeting ends unless the peer answers one of a few probes.
-    pub fn challenge(&mut self, peer: NodeId) {
-        if self.meetings.get_mut(&peer).is_some_and(|met| !std::mem::replace(&mut met.is_challenged, true)) {
-            self.check(peer, Duration::ZERO);
-        }
-    }
-
     pub fn set_own_hours(&mut self, hours: Option<Hours>, now: Instant) {
         self.advance(now);
         self.set_hours_of_own(hours);

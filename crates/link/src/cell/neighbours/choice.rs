@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_hop::child::Child;
 use embermesh_hop::vigil::Vigil;
 
 use crate::cell::Cell;
@@ -112,6 +113,18 @@ impl Cell {
     /// Any radio is better than one that has just failed.
     pub(in crate::cell) fn is_better_elsewhere(&self, node: NodeId) -> bool {
         self.neighbours.choice.is_met_on_better(node) || self.station.now < self.neighbours.choice.avoided_until(node)
+    }
+
+    /// The meeting ends unless the peer answers one of a few probes.
+    pub fn challenge(&mut self, peer: NodeId) {
+        if self.meetings.get_mut(&peer).is_some_and(|met| !std::mem::replace(&mut met.is_challenged, true)) {
+            self.check(peer, Duration::ZERO);
+        }
+        // The turns in which such a parent awaits a join would pass for answers.
+        if self.meetings.contains_key(&peer) && self.children.get(&peer).is_some_and(Child::is_doubted) {
+            self.make_way(peer);
+            self.end_meeting(peer);
+        }
     }
 
     /// Those for whom another radio would be better, if there is one.
