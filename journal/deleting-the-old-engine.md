@@ -31,8 +31,9 @@ Three tests of sleep chose the old engine by an index. With every test truly on 
 | A fixed peer was allowed three of the longest rounds, on any modem. | Count in frames. | A dead one took 9 s to miss at 50 kbit/s. | 5.2 s. Contention took 4 s. |
 | A post's task waited for a burst of 11 frames, and for a gap that was only in case of other cells. | Nothing urgent waits for readings. | 0.68 to 0.78 s | 0.39 to 0.51 s, with bursts of 8. A lone backlog has 53% of the rate, and had 57%. |
 | A post's rounds left a relay one try in 2 to 5 s, and half of those collided. | The same. | The slowest task above took 20 to 39 s on 8 seeds after other changes, and one had not come. | 14 to 30 s on 20 seeds, 12 of them unused, with the same readings. One is just over 30 s. |
+| A parent kept the toil of a meeting that had ended, and gave up the next at its first failure. A child took the turns in which its parent awaited a join for answers. | Evidence belongs to one meeting. | Beside a radio that bars readings, a lossy modem made one late on 11 seeds of 200. A faint one beside a sound radio did on 6 of 80. | 7 and 3. The first mend alone gave 7 and 13, and the second 11 and 2. The rest is an open bug. |
 
-The last row is two changes. Quiet after a task gave 22 to 34 s alone, and prompter tries 24 to 44 s alone.
+The row of the post's rounds is two changes. Quiet after a task gave 22 to 34 s alone, and prompter tries 24 to 44 s alone.
 
 ### What failed
 
