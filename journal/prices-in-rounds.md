@@ -68,3 +68,14 @@ ignores overwork ended a collapse in seeds 9, 51, 66 or 94.
 **An alert from each of 24 LoRa sensors takes 89 to 146 s,** and an order to them 48 to 89 s. Every cell is then urgent, so none gives way. In the one run that was traced, most long frames to the post were lost.
 
 **The LoRa grid** has 96.3% and 99.4% of its readings in time at 65 sensors, on two unused seeds, against 94.8% and 98.2% before. At 80 it has 78% against 64%. Others' changes are in those figures too.
+
+**Borrowing can sustain itself.** In `light.py` 640021, a road at 3 kbit/s, the relays still held every probe and beacon in a lent turn minutes after the last reading. Those turns seem to keep the load above
+the threshold for borrowing. It sent 264 kB, where contention sent 155 kB. Judging by the use of the air, and not by reservations, is the next thing to try.
+
+| unused seeds from 640000 | kept | late | broken | collapsed |
+| --- | --- | --- | --- | --- |
+| `light.py`, 100 | 78 | 20 | 1 | 1 |
+| `carried.py`, 60 | 55 | 5 | 0 | 0 |
+| `busy.py`, 30 | 2 | 17 | 2 | 9 |
+
+Eight of those nine are slopes of several hops. Four of them were played without these changes too, and collapsed alike.
