@@ -62,6 +62,24 @@ half as much rest again for each datagram heard, none of twelve does. That made 
 **The valley still misses the 90 s on RNodes, in most runs.** Each exchange waits for about 0.7 s in two modems, and the post's eight neighbours are mostly hidden from
 each other. So its steady load is over half of what it can carry, and a backlog drains slowly. One run in twelve stays behind for several minutes.
 
+## The runs on real processes
+
+The machine had one to three times as much work as cores. Every message of the valley and the star arrived, once.
+
+| run | result |
+| --- | --- |
+| the valley on `sx1262`, two seeds | None is late. The worst waits are 62 s at the start, and 62 s after the jam. |
+| on `meshcore`, two seeds | 8 are late at one cold start, and none after the jam. The worst waits are 86 s and 59 s. |
+| on `rnode`, two seeds | 60 and 176 of 288 are late. The worst waits are 425 s and 242 s. |
+| a LoRa star of 120 for 36 minutes, whose post and 20 sensors are killed for 5 s | Settled, the median wait is 3 s. Messages are late for 10 minutes after the start, and for 12 after the post's kill: 3,729 of 8,160 readings, by up to 697 s. The simulator gives the same. |
+| `audit local --radio sub-ghz --varied`, the last five runs | All are late, and two unfinished. Contention was late on one seed of two. |
+| `mixed-modem` of the outside audit, eight seeds | Four have no late message, and two have one or two. Two whose sensors sleep have 22 and 46, against 9 and 2 to 6 on contention. |
+
+**The audit's mesh is still later on rounds.** Its backlog fills the channel for over a minute. In its twin, readings wait 43 s after the heal, against 32 s under contention. They waited 33 s until
+tasks were made to pass backlogs on quick modems, which is the likely cause. Tasks wait 12 s, against 13 s before.
+
+**A post that restarts meets its sensors anew,** at about one in three seconds, since the backlogs of those that it has met take most of the air. That is what bounds the star.
+
 ## What failed
 
 - **Giving the objects the air that datagrams leave, and not what reservations leave.** Groups' files in *audit* took 93 s against 95 s, and those in *mixed* 22 s against 21 s.
