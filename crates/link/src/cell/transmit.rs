@@ -65,6 +65,7 @@ impl Cell {
     /// Returns a datagram, or else sets the deadline.
     pub(super) fn transmit(&mut self, duty: &Duty, source: &mut dyn Outbound) -> Option<Vec<u8>> {
         self.follow_distance(source.distance(), duty);
+        self.forgo_confirming();
         self.review_joins(duty, source);
         self.await_hub(source);
         self.keep_hours();
@@ -267,7 +268,6 @@ impl Cell {
         }
         if (depth == CUT_OFF) != (former == CUT_OFF) {
             self.expect_neighbours();
-            self.children.values_mut().for_each(|child| child.vigil.confirm_at = NEVER);
             match self.crowd() {
                 crowd if crowd > FEW && depth != CUT_OFF && self.station.role == Role::Sensor => {
                     self.beacons.settle(depth, crowd, duty, &mut self.station);

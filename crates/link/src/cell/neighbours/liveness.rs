@@ -82,7 +82,14 @@ impl Cell {
     pub(in crate::cell) fn await_hello(&mut self, node: NodeId) {
         let within = HELLO_WITHIN + self.channel.time_to_earn(self.station.timing.frame()) * HELLO_FRAMES;
         if let Some(child) = self.children.get_mut(&node).filter(|child| child.terms().crowd.get() <= FEW) {
-            child.vigil.confirm_at = if self.depth == CUT_OFF { self.station.now + within } else { NEVER };
+            child.vigil.confirm_at = self.station.now + within;
+        }
+    }
+
+    /// With a route it beacons, and that parent can find it.
+    pub(in crate::cell) fn forgo_confirming(&mut self) {
+        if self.depth != CUT_OFF {
+            self.children.values_mut().for_each(|child| child.vigil.confirm_at = NEVER);
         }
     }
 
