@@ -20,7 +20,6 @@ class Application:
         self.reads_reports = threading.Event()
         self.upgraded = threading.Event()
         """0.2.0 has no bookings, owners or watchers, and does not bear rudeness."""
-        self.has_joint_key = threading.Event()
         self.is_varied = fleet.kit.is_varied
         self.ended: set[str] = set()
         self.unreported_tasks: list[str] = []

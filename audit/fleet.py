@@ -84,12 +84,6 @@ class Fleet:
         _run(binary, "enrol", self.folder, "--replace", str(node))
         self.configure(node)
 
-    def make_joint_key(self, binary: Path) -> None:
-        _run(binary, "rotate", self.folder, "any_post")
-
-    def announce_joint_key(self, binary: Path) -> None:
-        _run(binary, "publish", self.folder / "decrees/announce-0-0", "--socket", self.home(POSTS[0]) / "api.sock")
-
     def naps(self, node: int) -> Path:
         return self.folder.resolve() / f"naps-{node}"
 

@@ -99,7 +99,6 @@ class Load:
         for node, application in self.applications.items():
             if is_upgraded:
                 application.upgraded.set()
-                application.has_joint_key.set()
             owner = Owner(application)
             watches = [Watcher(application, log).watch for log in ("inbox", "reports")]
             for call in (

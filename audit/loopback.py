@@ -18,7 +18,6 @@ from .air import Air
 from .faults import DISK_LOSSES, OUTAGES
 from .fleet import MODEMS, NODES, POSTS, RELAYS, SENSORS, SMALL_STORES, Fleet, Kit, neighbours
 from .load import Load
-from .promises import DELIVERY_S
 from .record import Recorder, now
 from .secrecy import search_disks
 
@@ -241,18 +240,6 @@ def upgrade(
             recorder.note("fault", 0, what="partition", side=order[:done], start=start)
 
 
-def add_joint_key(machines: dict[int, Machine], binary: Path, fleet: Fleet, load: Load) -> None:
-    """The steps of docs/any-post.md for a fleet that an earlier release founded."""
-    fleet.make_joint_key(binary)
-    for post in POSTS:
-        machines[post].play([Step(0, "kill", 0.2)], now())
-    time.sleep(UPGRADE_EVERY_S)
-    fleet.announce_joint_key(binary)
-    time.sleep(DELIVERY_S)
-    for application in load.applications.values():
-        application.has_joint_key.set()
-
-
 def watch_naps(fleet: Fleet, recorder: Recorder) -> None:
     while True:
         time.sleep(10)
@@ -293,8 +280,6 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
         chance = random.Random(trial.seed)
         if trial.released:
             upgrade(machines, binary, recorder, chance, trial.released)
-            if trial.kit.is_varied:
-                add_joint_key(machines, binary, fleet, load)
         for _ in range(trial.rounds):
             began = now()
             with ThreadPoolExecutor(len(NODES)) as pool:

@@ -51,8 +51,6 @@ class Sender:
         stream, chance = self._stream, self._chance
         last: list[Message] = []
         cancels = stream.kind == "task" or (stream.to == ANY_POST and self._application.is_varied)
-        if stream.to == ANY_POST:
-            self._application.has_joint_key.wait()
         if isinstance(stream.to, str):
             self._application.upgraded.wait()
         while not stop.wait(chance.uniform(0.5, 1.5) * stream.every_s):
