@@ -96,3 +96,5 @@ These are 43b8c3a3 and release 0.6.0, on seeds from 64101. Waits are seconds ove
 
 So the day is level in its waits, but misses two or three more tasks on every seed, and takes 14% more bytes. `order`, `firmware` and `quiet-night` are about a tenth worse,
 and tasks wait twice as long at their p99 beside a storm or a file. Those three were not traced.
+
+The whole storm of seed 9301, whose branch was tuned on, now drains in 1,265 s. It has 42 late tasks, against 16 under contention.
