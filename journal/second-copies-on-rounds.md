@@ -11,6 +11,7 @@ This goes on from [rounds against the old cases](rounds-against-old-cases.md). E
 | A child obeyed any call that was over seven behind the last, and so sent over its parent's calls. | The same. | the same | 20 of 60 | 0 of 80 |
 | A parent rested for up to 6 s after each missed poll of 0.1 s, on an idle channel, and so made few tries before it gave up. | A first copy gets the air first. | 5000102142 | 5 of 300 | 0 of 300 |
 | Talk may always take 0.2% of the time, which is a quarter of what 1% earns. Lookups took that, and their acknowledgements as much again from each relay. | A floor must not pass the ceiling that it was meant to sit under. | 5000002579, 5030001424 | 4 and 18 of 20 | 0 and 0 |
+| A source with no savings sent its tasks in half frames, as it earned them. Contention passes this seed. | A task is of use only when it is whole. | 5060001885 | 10 of 10 | 3 of 20 |
 | A sensor that was about to get its first route took that post for another, and joined sideways. | | first readings of a valley | 16 of 120 lost | 6 |
 
 ## A slow flow's next hop as its second disk
@@ -63,3 +64,5 @@ are never refused for air, or a source with nobody in reach. Those that we trace
 | --- | --- | --- |
 | 5040002871 | 10 | At 3 kbit/s and 1%, a task needs 0.93 s, and a meeting and the task before it have left 0.53. Crossed joins, summaries and a late acknowledgement took about 0.9 s of the first start's airtime. |
 | 11000702264 | 7 | The better radio is an IP radio at 1%, whose post has just lost power. It spends what it earns on beacons and repeated handshakes, and the meeting ends for want of acknowledgements. |
+| 5060007957 | 8 | Contention loses it at 3. The only neighbour spends a contact of 37 s on joins to two nodes that the source cannot hear. Skipping the lull before the source's first beacon changed nothing. |
+| 5700002110 | 10 | At 3 kbit/s and 1%, and under contention too. It was not traced. |

@@ -24,6 +24,7 @@ def test_a_broken_binary_does_not_pass_for_an_open_bug(line):
         1999500987,
         1999824794,
         5041000082,
+        5060001885,
         10400001238,
         11000001719,
         11000002096,

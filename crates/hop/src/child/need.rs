@@ -76,7 +76,9 @@ pub fn need_for(
     }
     let affords_at = |bytes| host.affords_at(rank.lane(), timing.airtime(sent) + timing.airtime_of_turn(bytes));
     let parts = [bytes, timing.frame_bytes, timing.frame_bytes / 2].map(|most| most.min(bytes));
-    let bytes = parts.into_iter().find(|bytes| affords_at(*bytes) <= now).unwrap_or(parts[2]);
+    // A task is of use only when it is whole, and half frames would take a fifth more of what a duty cycle earns.
+    let saves_up = is_urgent && affords_at(parts[1]) <= now + SHORTEST_LULL;
+    let bytes = parts.into_iter().find(|bytes| affords_at(*bytes) <= now).unwrap_or(parts[2 - usize::from(saves_up)]);
     // It would have to use a turn that came too soon to say so, and could spend all that it earns on that.
     let after = Some(affords_at(bytes) - now).filter(|after| *after <= SHORTEST_LULL)?;
     Some(Need { rank, size: Size::at_least(bytes), after, is_lent: false })
