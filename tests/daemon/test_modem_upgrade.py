@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
+from typing import Literal
 
 import pytest
 from modems import Mock, TcpMock
@@ -28,8 +29,8 @@ class Valley:
             (rig.home(node) / "node.toml").write_text(f"[radios.lora]\nkiss = '{modem.address}'\nmtu = 240\n{FAST}")
         self.rig, self.binaries = rig, dict.fromkeys(NODES, release)
         self.clients: dict[int, Node] = {node: rig.restart(node, release) for node in NODES}
-        self.sent: dict[int, list[tuple[int, bytes]]] = {node: [] for node in NODES}
-        self.received: dict[int, list[tuple[int, bytes]]] = {node: [] for node in NODES}
+        self.sent: dict[int, list[tuple[int, bytes | None]]] = {node: [] for node in NODES}
+        self.received: dict[int, list[tuple[int, bytes | None]]] = {node: [] for node in NODES}
         self.positions: dict[int, str | None] = dict.fromkeys(NODES)
 
     def restart(self, node: int) -> None:
@@ -48,7 +49,7 @@ class Valley:
     def side_of(self, node: int) -> set[int]:
         return {other for other, binary in self.binaries.items() if binary == self.binaries[node]}
 
-    def send(self, source: int, to: int, class_: str = "reading") -> None:
+    def send(self, source: int, to: int, class_: Literal["reading", "task"] = "reading") -> None:
         body = f"number {len(self.sent[to])} for node {to}".encode()
         self.clients[source].send(Outgoing(to, body, class_=class_))
         self.sent[to].append((source, body))
