@@ -91,3 +91,6 @@ its timing, its merging with the folder and its call-off. Devices are upgraded f
 
 **What the drills found.** They now demand the order of these tasks too. A task whose file was in doubt waited in silence, and is now named. One whose file went with the post's disk was counted
 as behind a missing task. Naming every lone waiting task was not built, since a slow rollout would list all its members as blocking.
+
+**What the last check found.** A task ran although its file had expired, once the member had read four later stretches of files. The device took a file that its ledger had forgotten for a delivered one,
+which was sound only while the post waited for the receipt. The guess is gone. The device now lists every file that it hands over from a post, and runs a task only on such evidence.

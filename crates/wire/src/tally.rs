@@ -54,17 +54,6 @@ impl Tally {
         seq < self.floor || [&self.delivered, &self.expired, &self.forgotten].iter().any(|set| set.contains(seq))
     }
 
-    /// Whether a delivery of this piece would no longer show.
-    pub fn has_outgrown(&self, seq: Seq) -> bool {
-        let later = self.delivered.iter().filter(|range| range.start > seq);
-        self.known_to_source().contains(seq) && later.count() >= RANGES_KEPT_BELOW_THE_FLOOR
-    }
-
-    /// Whether one more delivery can make it forget an earlier one.
-    pub fn may_outgrow(&self) -> bool {
-        self.delivered.iter().len() >= RANGES_KEPT_BELOW_THE_FLOOR
-    }
-
     pub fn tells_more_than(&self, other: &Self) -> bool {
         !self.closed().without(&other.closed()).is_empty() || !self.in_doubt.without(&other.arrived()).is_empty()
     }

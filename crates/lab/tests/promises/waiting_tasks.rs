@@ -175,3 +175,32 @@ fn its_issuer_is_told_if_its_file_is_in_doubt() {
     mesh.run_for(30.0);
     assert_eq!(mesh.delivered(2), [file, install]);
 }
+
+/// A ledger keeps only its last few stretches of deliveries, so it cannot say how an earlier file ended.
+#[test]
+fn many_later_files_do_not_change_whether_it_runs() {
+    for is_expired in [true, false] {
+        let mut mesh = mesh();
+        mesh.cut(1, 3);
+        let send = |mesh: &mut Harness, lifetime_s| mesh.send(1, 2, Class::Bulk, b"file", lifetime_s).unwrap();
+        let file = send(&mut mesh, if is_expired { 5.0 } else { DAY_S });
+        for lifetime_s in [5.0, DAY_S].repeat(8) {
+            send(&mut mesh, lifetime_s);
+        }
+        mesh.run_for(10.0);
+        mesh.connect(1, 2);
+        for _ in 0..3 {
+            mesh.run_for(60.0);
+            send(&mut mesh, DAY_S);
+        }
+        mesh.run_for(60.0);
+        let after = [(NodeId(2), AwaitedFile { id: file, has_ended: true })].into();
+        let group = Group { after, ..Group::new([NodeId(2)], Class::Task, Duration::from_secs_f64(DAY_S)) };
+        let Reply::Submitted(results) = mesh.call(1, Request::SubmitGroup { group, body: b"install".into() }) else {
+            panic!("the task is refused")
+        };
+        mesh.run_for(60.0);
+        let outcome = if is_expired { Outcome::Expired } else { Outcome::Delivered };
+        assert_eq!(mesh.outcomes(results[0].clone().unwrap().id).pop(), Some(outcome));
+    }
+}

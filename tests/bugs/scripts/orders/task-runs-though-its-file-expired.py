@@ -4,7 +4,6 @@ the first file must not run. With OLD, the task is ordered with the file, and th
 the task is ordered last. CONTROL=1 sends fewer later files.
 
 Promise: docs/groups.md: "If a member's file expires, that member's task expires too."
-Cause: inbox/turns/awaited.rs `has_had` takes a file that the ledger has outgrown for a delivered one.
 """
 
 from pathlib import Path

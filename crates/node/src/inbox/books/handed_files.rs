@@ -1,7 +1,7 @@
-//! Posts' files that this disk has handed over, where a ledger is about to forget that.
+//! Posts' files that this disk has handed over.
 //!
-//! A ledger lists only its last few deliveries, and every group's file is a stretch of its own. After a restore, an older
-//! one may have gone to a disk that is lost, and a task that waits for it must not run on that.
+//! A ledger lists only its last few deliveries, and every group's file is a stretch of its own. An older one may have
+//! expired, or gone to a disk that is lost, and a task that waits for it must not run on a guess.
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Wire, wire_struct};
 use embermesh_vault::{Note, NoteSlot, Vault};

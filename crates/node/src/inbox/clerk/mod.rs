@@ -88,8 +88,7 @@ impl<'a> Clerk<'a> {
         ledger.save(id, touched, permit, vault);
         let tally = ledger.tally.clone();
         let flow = self.io.flows.open(id);
-        if id.class == Class::Bulk && tally.may_outgrow() && flow.port().is_none() && self.io.keyring.is_post(id.source)
-        {
+        if id.class == Class::Bulk && flow.port().is_none() && self.io.keyring.is_post(id.source) {
             self.books.handed_files.add(id, &tally.delivered, self.io.vault);
         }
         flow.discard(&closed, Proof::Ledger(&tally), self.io.vault);

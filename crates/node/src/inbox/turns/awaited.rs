@@ -11,16 +11,10 @@ use super::precedence::Candidate;
 use crate::flow::Held;
 use crate::inbox::clerk::Clerk;
 
-/// Whether the application is known to have been handed `file`.
+/// Whether the application is known to have been handed `file`. One that is forgotten may have expired, and so does not count.
 pub fn has_had(clerk: &Clerk, file: MessageId) -> bool {
     let (books, seq) = (&clerk.books, file.seq);
-    let may_be_forgotten = books.ledgers.forgotten_up_to(file.flow).is_some();
-    let is_in_the_ledger = books.ledgers.get(&file.flow).map_or(may_be_forgotten, |ledger| {
-        let is_of_this_disk = books.lost_at().is_none()
-            || books.fresh_files.contains(file)
-            || ledger.milestone.as_ref().is_some_and(|milestone| milestone.note.seq <= seq);
-        ledger.tally.delivered.contains(seq) || (ledger.tally.has_outgrown(seq) && is_of_this_disk)
-    });
+    let is_in_the_ledger = books.ledgers.get(&file.flow).is_some_and(|ledger| ledger.tally.delivered.contains(seq));
     is_in_the_ledger || books.handed_files.contains(file) || books.recall.had(file.flow).contains(seq)
 }
 
