@@ -1026,4 +1026,4 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | The listed seed 10500100534 may also show "a spare is never dropped". | **Looser** by one symptom. The mesh is still draining when the seed ends, on both engines. Contention showed that symptom at 8 timings of 20, and rounds at 9. `found.rs` demands that it drains in two hours. |
 | `rounds.txt` is merged into `seeds.txt`. 5000000077 may show three symptoms fewer, and nine seeds and two cases must now pass. | Stricter. Each that was moved passed at 20 timings, except 5000900353, which saturates a radio at two and is played at its own. |
 | The open bug `sleep::a_backlog_on_modems…` is played at 25 timings in place of 5, and a first reading that waits for another waking counts as that bug. | **Looser** by that symptom. Of 40 timings, the first reading waited at 6 on contention and at 1 on rounds. The rest waited at 37 and at 6, so five timings can all pass. |
-| Four seeds from 5060000000 join `seeds.txt`. | No test played them before, but they are **regressions**: contention kept three of them at 8 timings of 8, and the fourth at 6. |
+| Seeds 5060000805, 5060002190, 5060003345 and 5060004249 joined `seeds.txt`, and have left it again. | They are **regressions**, and so may not be expected failures: contention kept three of them at 8 timings of 8, and the fourth at 6. They are unmended, and the known issues describe them. |
