@@ -27,6 +27,7 @@ class Owner:
         self._had: set[str] = set()
         self._skipped: set[str] = set()
         self._may_repeat: set[str] = set()
+        self._may_lapse: set[str] = set()
         self._listed: set[str] = set()
         self._last_tasks: dict[int, str] = {}
         self._polite_until = self._brisk_until = self._repeats_until = 0.0
@@ -35,6 +36,8 @@ class Owner:
         page = self._read(client, self._positions.get("inbox"))
         ids = {entry["id"] for entry in page["entries"]}
         if page["asked"] > self._repeats_until and not ids & self._may_repeat:
+            # What has not come again has ended meanwhile, and is skipped only once the node is sure of its age.
+            self._may_lapse |= self._may_repeat
             self._may_repeat.clear()
         handle = self._take_all
         if len(page["entries"]) > 0 and now() > self._polite_until and self._application.upgraded.is_set():
@@ -146,8 +149,9 @@ class Owner:
 
     def _take(self, client: Client, entry: Json, asked: float) -> None:
         name = entry["id"]
-        if name in self._may_repeat:
-            self._may_repeat.remove(name)
+        if name in self._may_repeat or (name in self._may_lapse and entry["kind"] == "skipped"):
+            self._may_repeat.discard(name)
+            self._may_lapse.discard(name)
             self._note("again", id=name, kind=entry["kind"])
         elif entry["kind"] == "skipped":
             self._note("skipped", id=name)

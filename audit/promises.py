@@ -231,7 +231,18 @@ def _due_at_some_post(history: History, story: Story) -> float:
 
 def _may_be_doubted(history: History, story: Story, at: float) -> bool:
     losses = history.faults.losses(story.destination, story.tried - DOUBT_MARGIN_S, at)
-    return bool(losses) or history.was_passed_over(story)
+    return bool(losses) or history.was_passed_over(story) or _may_have_been_a_repeat(history, story, at)
+
+
+def _may_have_been_a_repeat(history: History, story: Story, at: float) -> bool:
+    """A task that never ran went with its issuer's disk, and its device has been sent on an errand by that issuer."""
+    errands = (it for it in history.of("order") if "after" in it and it["node"] == story.source and it["t"] < at)
+    return (
+        story.is_task
+        and story.delivered == inf
+        and any(loss.start < at for loss in history.source_forgot(story))
+        and any(story.destination in it["members"] for it in errands)
+    )
 
 
 def sensors_sleep(history: History) -> Findings:

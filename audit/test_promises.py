@@ -150,6 +150,15 @@ class Checks(unittest.TestCase):
         later = findings([doubt, fault("wipe", SENSOR, 40, 41)], [])
         self.assertEqual(later, {"in doubt, with no disk lost"})
 
+    def test_an_issuers_lost_disk_excuses_a_doubt_only_at_a_device_that_has_had_its_errand(self) -> None:
+        doubt, loss = report(20, "short", "in_doubt"), fault("wipe", POST, 16, 17)
+        errand = event(0, "order", POST, key="task", members=[SENSOR], digest="task", after="file")
+        file = event(0, "order", POST, key="file", members=[SENSOR], digest="file")
+        finding = "in doubt, with no disk lost"
+        self.assertNotIn(finding, findings([doubt, loss, file, errand], [EXPIRED]))
+        for record in [loss, file], [file, errand], [loss, file, errand | {"members": [SENSOR + 1]}]:
+            self.assertIn(finding, findings([doubt, *record], [EXPIRED]))
+
     def test_no_loss_excuses_a_doubt_after_a_final_report(self) -> None:
         doubt = report(50, "first", "in_doubt")
         losses = [

@@ -1027,3 +1027,10 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | `rounds.txt` is merged into `seeds.txt`. 5000000077 may show three symptoms fewer, and nine seeds and two cases must now pass. | Stricter. Each that was moved passed at 20 timings, except 5000900353, which saturates a radio at two and is played at its own. |
 | The open bug `sleep::a_backlog_on_modems…` is played at 25 timings in place of 5, and a first reading that waits for another waking counts as that bug. | **Looser** by that symptom. Of 40 timings, the first reading waited at 6 on contention and at 1 on rounds. The rest waited at 37 and at 6, so five timings can all pass. |
 | Seeds 5060000805, 5060002190, 5060003345 and 5060004249 joined `seeds.txt`, and have left it again. | They are **regressions**, and so may not be expected failures: contention kept three of them at 8 timings of 8, and the fourth at 6. They are unmended, and the known issues describe them. |
+
+## Two checks of the audit that asked for more than the guarantees
+
+| check | why it was wrong | now |
+| --- | --- | --- |
+| "delivered, and skipped" | The rude owner takes a page, loses its position, and allowed 2 s for the entries to come again. Two readings of 8 s ended in that moment, at a post that had just restarted and was unsure of their age. They came as `skipped` after 2.08 s, with `in_doubt` at the source, which is true and documented. | An unacknowledged entry that has not come again may still come as `skipped`, once. A repeat of the message itself is limited as before. |
+| "in doubt, with no disk lost" | The guarantees say that a device which remembers an errand answers `in_doubt` for a task that went with its issuer's disk. Waiting tasks now reach every member, so half of the varied audits met that. | It is excused only for a task that never ran, went with that disk, and is for a member of one of that issuer's waiting tasks. **This is looser,** and the doubt is needless, so it stays in the known issues. |
