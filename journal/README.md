@@ -60,6 +60,8 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [A crowd that begins an overload at once](crowd-begins-at-once.md)
 - [A batch reserves its air](reserving-the-air.md)
 - [Second copies when a parent in rounds is lost](when-a-parent-is-lost.md)
+- [Second copies, once rounds were the default](second-copies-on-rounds.md)
+- [Attempts at the second copies that are still late](last-late-copies.md)
 - [Refusing readings from the start of an overload](window-for-readings.md)
 
 ## The node's parts and their speed
@@ -203,13 +205,19 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [What a calm modem need not wait for](haste-on-calm-modems.md)
 - [A way of sending for radios whose frames collide](link-modems.md)
 - [Rounds on modems](rounds-on-modems.md)
+- [One cell under rounds: duty cycles and crowds](rounds-in-a-cell.md)
 - [Rounds in trees](rounds-in-trees.md)
+- [Rounds in full meshes](rounds-in-full-meshes.md)
+- [Sleep and casts in rounds](sleep-and-casts-in-rounds.md)
+- [Carriers on rounds](carriers-on-rounds.md)
 - [Rounds among carriers](rounds-among-carriers.md)
 - [Tasks among carriers, and against a backlog](tasks-among-carriers.md)
 - [Keeping a modem under 90% when it cannot hear what keeps it busy](unheard-airtime.md)
 - [Rounds where the mesh is calm](rounds-when-calm.md)
 - [Rounds on real processes, and the jitter that nobody states](rounds-on-real-processes.md)
 - [Metered radios](metered-radios.md)
+- [Drivers for radios that can be bought](modem-drivers.md)
+- [Presets, and the rules of the bands](radio-rules.md)
 - [One task for 961 sensors on modems](orders-on-modems.md)
 
 ## Testing and measuring

@@ -1034,3 +1034,43 @@ These pinned a mechanism or a datagram of the old engine. Each case is still pla
 | --- | --- | --- |
 | "delivered, and skipped" | The rude owner takes a page, loses its position, and allowed 2 s for the entries to come again. Two readings of 8 s ended in that moment, at a post that had just restarted and was unsure of their age. They came as `skipped` after 2.08 s, with `in_doubt` at the source, which is true and documented. | An unacknowledged entry that has not come again may still come as `skipped`, once. A repeat of the message itself is limited as before. |
 | "in doubt, with no disk lost" | The guarantees say that a device which remembers an errand answers `in_doubt` for a task that went with its issuer's disk. Waiting tasks now reach every member, so half of the varied audits met that. | It is excused only for a task that never ran, went with that disk, and is for a member of one of that issuer's waiting tasks. **This is looser,** and the doubt is needless, so it stays in the known issues. |
+
+## A second reading of the three tables above
+
+A model that wrote none of these changes read them at e68842c5. It built nothing. The rows' verdicts stand, except for these.
+
+| row | verdict |
+| --- | --- |
+| `an_only_copy…`, `a_posts_own_sensors…`, `a_carrier_meets_a_score…` | **Looser.** Nothing now demands that sensors hold back their own talk or leave a carrier alone, and a pass over sensors with no route has other limits. |
+| `test_mixed_radios.py` | **Looser,** by design: modems no longer meet an earlier release. |
+| "The test of a cancelled file has moved" | **Looser.** In the new one the member has not read the file. Only a script plays the old case, with the task still at the post. |
+| Seed 10500100534 | **Looser** than the row says. At 4f03e473, "a spare is never dropped" showed at 1 timing of 20 on contention, at 2 on 0.6.0, and at 9 on rounds. The seed failed at 15, 19 and 20. |
+| "delivered, and skipped" | Rightly changed, and a little looser: the one `skipped` may now come at any later time. |
+| "in doubt, with no disk lost" | Looser, as it says. The excuse also has no end in time, and does not ask whether the errand had reached the device. |
+
+The tables leave out these changes.
+
+| change | verdict |
+| --- | --- |
+| In `modems/security.rs`, the rounds' tests replace contention's. | **Looser:** a banned node's replacement has 60 s to meet where it had 10, and half as many datagrams are damaged. Stricter in that records flow meanwhile. |
+| `a_gap_that_is_never_filled…` went with the old engine. | **Not played on rounds.** The nearest test loses frames for at most 120 steps, and then lets all through. The other deleted unit tests have successors, or pinned its back-off. |
+| Seed 5000901299 is played at ten timings, but only saturation is checked. | Stricter for that, and **looser** for every other promise. |
+| `the_end_of_its_lifetime_does_as_well…` now holds a task that never had a file. | **Looser:** with a file, only the member's answer ends a cancelled task. |
+| `test_a_task_that_was_shown_as_expired…` no longer waits for `in_doubt`. | It still demands that the task does not run, but no longer checks its state. |
+| The audit's upgrade no longer adds a joint key. | Right for a fleet of 0.6.0, which has one. The audit no longer plays that step under load. |
+| The console's tests expect other words. `test_drivers.py` states no jitter. The open bug of revoked keys now concerns only a post's. | As strict, or stricter. |
+
+**Expected failures that are new, or that held only for rounds.** Each cell gives the timings that fail, at 4f03e473 or on 0.6.0.
+
+| case | contention | 0.6.0 | rounds | a regression? |
+| --- | --- | --- | --- | --- |
+| 5040001846 | 0 of 20 | 0 of 10 | 6 of 20 | **Yes.** |
+| 10000000404, which `test_search.py` lets fail at 7 timings of 20 | 0 of 20 | | 5 of 20 | **Yes.** |
+| `radios::nor_is_it_ever_for_long`, rebuilt as a case for `sim --replay` | 0 of 400 | | 6 of 400 | **Yes.** A later fix took the test from 11 seeds of 200 to 7. |
+| 5030001332 | 0 of 60 | 0 of 10 | 1 of 60 | Perhaps. It is too rare to tell. |
+| 5010000680 | 12 of 20 | | 1 of 20 | No. |
+| 11000702264 | 15 of 19 | 8 of 10 | 14 of 19 | No. |
+| 11000700424 | 17 of 19 | 9 of 10 | 18 of 19 | No. |
+| 5040002871 | 18 of 19 | 10 of 10 | 19 of 19 | No. |
+| 5311000794 and 8311000184 | all | all | all | No. |
+| `busy.py` 51 and 66, at one timing | both collapse | | expected to | No. |
