@@ -1074,3 +1074,10 @@ The tables leave out these changes.
 | 5040002871 | 18 of 19 | 10 of 10 | 19 of 19 | No. |
 | 5311000794 and 8311000184 | all | all | all | No. |
 | `busy.py` 51 and 66, at one timing | both collapse | | expected to | No. |
+
+## After the second reading of 0.7.0
+
+| check | change |
+| --- | --- |
+| `keys/restored-disk-drops-waiting-tasks.py` | It failed once, at a load of 190. It restored the post as soon as the truck had any copy, which was enough while the post's folder held the task. A waiting task now has a second copy like any other, so the script waits for both. That the task's copy was missing is inferred, not seen. **The product's promise is weaker:** the folder no longer stands in for that copy. |
+| 5040001846, the twenty timings of 10000000404, and `radios::nor_is_it_ever_for_long` | They fail on rounds at 6 of 20, 5 of 20 and 7 of 200, and never did on contention. So they are regressions, and are no longer expected to fail. They are unmended, and the known issues describe them. 10000000404 must still pass at its own timing. |

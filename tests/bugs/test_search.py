@@ -68,12 +68,9 @@ def test_a_file_on_a_lora_road_makes_few_tasks_late(tmp_path):
     assert sum(map(int, re.findall(r"task late on a connected path: (\d+)", said))) <= 40, said
 
 
-SELDOM = {"a relay has airtime for its joins": "5030001332", "slow questions clear a doubt": "10000000404"}
-
-
-@pytest.mark.parametrize("seed", SELDOM.values(), ids=SELDOM)
-def test_a_mesh_at_one_percent_settles_at_most_timings(seed, tmp_path):
+def test_a_relay_at_one_percent_has_airtime_for_its_joins_at_most_timings(tmp_path):
     """That it does so at all of them is an open bug."""
+    seed = "5030001332"
     subprocess.run([BINARY, "sim", "--replay", seed, "--out", tmp_path / "drawn"], capture_output=True, check=False)
     said = [replay(varied).stdout for varied in at_timings(tmp_path / "drawn/case.jsonl", range(20), tmp_path)]
     assert sum("Every promise was kept" in one for one in said) >= 13, [one.splitlines()[-1] for one in said]

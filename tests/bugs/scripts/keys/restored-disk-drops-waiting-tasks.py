@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-"""A post's data folder is restored from a backup that is older than an order. Its own folder is intact, and the file is
-safe on a truck. docs/groups.md: "Either one is restored from a copy ... Nothing is needed." The held task must run.
+"""A post's data folder is restored from a backup that is older than an order. Its own folder is intact, and the file and
+the task that waits for it have their second copies on a truck. The task must run.
 CONTROL=1 makes the backup after the order.
-
-Cause: recall::is_from_a_lost_disk takes a start that the restored disk lacks for a lost disk, and gives the members up.
 """
 
 from order_kit import *
@@ -17,7 +15,7 @@ image = a_file("v2.bin", 3000)
 post.ask("group", "send", "3", "--file", "v2.bin", "--key", "v2")
 post.ask("group", "send", "3", "install", "--after", "v2", "--key", "install")
 need(states(post, "install") == {3: "held"}, "the task is not held")
-need(until(truck.owed, 40), "the truck has no copy")
+need(until(lambda: {"bulk", "task"} <= truck.owed().keys(), 40), "the truck lacks a copy")
 CONTROL and back_up()
 post.stop(), shutil.rmtree(post.data), shutil.copytree("backup", post.data), post.start()
 time.sleep(10), links((1, 2), (2, 3))

@@ -6,7 +6,7 @@
 use embermesh_bundle::{FlowId, MessageId, Ranges, Wire, wire_struct};
 use embermesh_vault::{Note, NoteSlot, Vault};
 
-/// That is over 100 files.
+/// That is over 100 files of one start of a post, or about 20 if each is of another.
 const MOST_BYTES: usize = 512;
 
 /// The flow with the latest delivery comes last.
