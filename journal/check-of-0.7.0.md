@@ -24,7 +24,7 @@ the records against the list. The binary was 4f03e473, so later commits are not 
 | any-post | Some post gets the message, and each at most once. | kept | late |
 | groups | An order reaches each member once, and the post shows no false state. | kept | late |
 | groups | A waiting task keeps its place, also when an upgrade converts it. | kept | kept |
-| groups | A waiting task runs only after its file. | **broken** | not seen to break |
+| groups | A waiting task runs only after its file. | **broken**, and since mended | not seen to break |
 | security | A relay's disk shows no reading, task or file. New keys lose nothing. | kept | disks only |
 | radios, power | Duty cycles hold, and sensors sleep. | they slept | held; on LoRa none slept |
 | changelog | A loaded fleet upgrades from 0.6.0 through kills, and loses nothing. | kept | one run: none lost, late |
@@ -37,12 +37,12 @@ alarms, the console, or anything that takes over nine minutes. Gateways, MQTT an
 **A task ran although its file had expired.** One run of 46 showed it, just after its member was upgraded, so the first guess was the upgrade. A script with one expired file
 was right, and so was one with five later files. The cause is in `has_had`: a file that the ledger has outgrown counted as delivered, which was sound while the post waited for the
 receipt. It takes four later stretches of delivered files, with gaps between them, and no upgrade. 0.6.0 is right. `orders/task-runs-though-its-file-expired.py` shows it. The 11 runs
-that were aimed at waiting tasks missed it, since their tasks were judged before so many later files had come.
+that were aimed at waiting tasks missed it. It is mended in 1e4e01a7. On a build with that, the script is right with and without an upgrade, and a task whose file was delivered before as many others still runs.
 
 The lesser ones are in the known issues:
 
 - Four of the five runs with `--varied` on IP radios ended a plain task `in_doubt` that had never run. Each time its issuer had just lost a disk. The guarantees admit that for a device that
-  remembers an errand, and the audit does not. The audit was left as it is.
+  remembers an errand, and the audit did not. It excuses that since e68842c5, which is a looser check.
 - `field` 971022 left a backlog behind a full relay of 128 kB. The first run lagged by 2.4 s and so proves nothing. Its 235 "lost" readings were beyond the 60 or so that it traces at a source, whose status
   still owed 402. To tell load from a fault, the seed was then played on both releases at once: 88 readings were late, and 196 on 0.6.0. Both left one cancelled task `overdue`.
 - In `mixed` 971015, a retry after a restart reached the second post with an age that was 0.6 s too low.
