@@ -38,9 +38,9 @@ This file has the causes that belong to no one part of rounds. Each was found by
 - **Asking for three more tries after a silence.** A peer that is given up after four had needed only two more, and at 1% each is dear. Seed 5000002579 then failed at its own timing, so it is two.
   That seed fails at five other timings of ten with or without these changes, so it is not really mended.
 
-## What is left
+## What was left before the change of default
 
-Rounds stay off by default. This is what fails with `EMBERMESH_ENGINE=rounds` at 7209d8d3. Most of these cases pass at most timings, so each change to rounds moves the list, and it can be closed only once their timing stands still.
+This is what failed on rounds at 7209d8d3. Most of these cases pass at most timings, so each change to rounds moved the list.
 
 | where | what fails |
 | --- | --- |
@@ -52,3 +52,24 @@ Rounds stay off by default. This is what fails with `EMBERMESH_ENGINE=rounds` at
 
 On an unused seed, `capacity.py --jitter 5` holds for LoRa stars of 150, of 120 at 10% and of 15 at 1%, the LoRa camp of 150, and the quick stars of 900 and of 230 at 1%.
 The LoRa grid of 80 collapses, with 42% of its readings in time.
+
+## The change of default
+
+The plan's last gate was that fresh seeds and real processes pass. If it failed, both engines were to ship, with the old one as the default. **It was not fully met, and rounds became the only engine all the same.**
+
+| option | for | against |
+| --- | --- | --- |
+| Both, with contention as the default. | Nothing gets worse. | Nobody gets the capacity, or can use a leaf, without knowing to ask. A full channel goes on collapsing, and 4,700 lines stay. |
+| Both, with rounds as the default. | There is a way back. | Every test and rule has two cases, and an operator cannot know which engine suits a valley. |
+| **Rounds alone.** | A LoRa star serves 150 sensors against 24, one at 1% serves 15 against 3, and a drone's pass collects 3,800 readings. The fault search fails about as often, at 0.7% of seeds. | The cases below are worse. |
+
+The default was changed first, the timing was frozen 70 minutes later, and only narrow fixes followed. That closed the list above, which two earlier attempts to mend first had not. The list moved far less than feared:
+at the freeze, four scripted meshes of 1,244 failed, with one seed of the fixed ranges and one listed seed. The narrow fixes then moved one more seed.
+
+**Worse than under contention, and unmended:**
+
+- Seed 5060007957 loses a message at 8 timings of 10, against 3, and 5060001885 at 3 of 20, against none.
+- Under a duty cycle, more messages stay in needless doubt.
+- An order, a group's file and a quiet night are about a tenth slower, and a storm's tasks wait twice as long. See [tasks among carriers](tasks-among-carriers.md).
+- `modem-patrols` has 1,293 and 1,072 late readings on two seeds, against 1,148 and 623 for 0.6.0.
+- The audits on modems are late more often. See [rounds on real processes](rounds-on-real-processes.md).
