@@ -23,6 +23,7 @@ This file has the causes that belong to no one part of rounds. Each was found by
 | Checkups took half of a relay's airtime, while its reading waited for 50 minutes. | The same. While a message that has a route is five minutes old, checkups wait and others' summaries are dropped. | case 5000400683 | does not drain at 5 timings of 12 | at 6 of 40 with the first, and none with both |
 | A parent gave up a meeting before its hello had come. The child heard its beacons, awaited the hello, and said nothing for up to an hour. | Every wait has a bound. A child with no route probes once if no record has come. | seeds 5060000394 and 5060006133 | silent at 3 timings of 8 each | at none of 30 |
 | A question about a doubt waited in a lane for longer than the task was newer than the loss, and each repeat waited for the airtime that the last had spent. | Ask again only once the path has rested. | seed 10000000404 | needless doubt at 12 timings of 24 | at 3 to 6, and contention at none of 10 |
+| A hello took 28 s, so all that the neighbour passed on seemed that late for good, and the budget for news allowed no correction. Three more questions alone did not mend the first seed. | After five of a source's questions have seemed slow, greet the next hop afresh and let the source ask three more times. | seeds 5000000457, 5060002190, 5060003345, 10000000404 and 5040001846 | needless doubt at 9, 19, 8, 6 and 9 timings of 24 | at 0, 10, 0, 2 and 9 |
 
 ## What failed
 

@@ -127,6 +127,13 @@ impl<'a> Surroundings<'a> {
         self.neighbours.get(&peer).map(|neighbour| &neighbour.certificate)
     }
 
+    /// Tells the next hop toward `destination` this node's clock afresh.
+    pub fn greet_toward(&mut self, destination: NodeId, now: Instant) {
+        if let Some(neighbour) = self.router.route(destination).and_then(|hop| self.neighbours.get_mut(&hop.via)) {
+            self.link_calls.push(neighbour.greet_again(self.talk, now));
+        }
+    }
+
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
             self.link_calls.push(LinkCall::Ride(peer, lane, haste_of(&record, lane)));

@@ -105,6 +105,11 @@ impl Destination<'_> {
         // An answer of `in_doubt` would end the questions, and the next may be quick enough to clear these.
         if !marginal.is_empty() && self.clerk.ledger_mut(id).vouching.put_off_answer() {
             asked.subtract(&marginal);
+            // All that a neighbour passes on seems late by as long as this node's last hello took to reach it.
+            if self.clerk.ledger_mut(id).vouching.is_always_slow() {
+                let now = self.clerk.io.now();
+                self.clerk.io.mesh.greet_toward(id.source, now);
+            }
         }
         let told = self.clerk.tell_outcomes(id, &asked, &alive).or(Err(Deferred::ForRoom));
         // Only the application can end what it has been served, and it may take long. Those are told of once it has.

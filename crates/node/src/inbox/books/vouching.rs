@@ -78,7 +78,12 @@ impl Vouching {
     /// Returns false once the source has been left to ask again often enough.
     pub fn put_off_answer(&mut self) -> bool {
         self.answers_put_off = self.answers_put_off.saturating_add(1);
-        u32::from(self.answers_put_off) <= MOST_ANSWERS
+        u32::from(self.answers_put_off) <= MOST_SLOW_ANSWERS
+    }
+
+    /// Whether so many of the source's questions have seemed slow that a busy link is no longer the likely cause.
+    pub fn is_always_slow(&self) -> bool {
+        u32::from(self.answers_put_off) > MOST_ANSWERS
     }
 
     pub fn answered_in(&self) -> Option<Epoch> {
