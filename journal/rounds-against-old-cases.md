@@ -25,6 +25,10 @@ This file has the causes that belong to no one part of rounds. Each was found by
 | A question about a doubt waited in a lane for longer than the task was newer than the loss, and each repeat waited for the airtime that the last had spent. | Ask again only once the path has rested. | seed 10000000404 | needless doubt at 12 timings of 24 | at 3 to 6, and contention at none of 10 |
 | A hello took 28 s, so all that the neighbour passed on seemed that late for good, and the budget for news allowed no correction. Three more questions alone did not mend the first seed. | After five of a source's questions have seemed slow, greet the next hop afresh and let the source ask three more times. | seeds 5000000457, 5060002190, 5060003345, 10000000404 and 5040001846 | needless doubt at 9, 19, 8, 6 and 9 timings of 24 | at 0, 10, 0, 2 and 9 |
 
+**One reading is no rate.** In seed 10000000042 a lossy meeting had spent the savings, and a single reading of 300 B passed for a flow that outruns 1%, so the next was refused for 59 s.
+A lone reading now holds up the next only until what waits is 27 s old. **Cost:** that one more reading is accepted though its second copy may be late.
+Of 2,500 seeds from 5060000000, 9 keep a source waiting where 12 did, and no other verdict changes. True bursts, such as 8000000008, are refused as before.
+
 ## What failed
 
 - **Spending the reserve on a join after two minutes.** A meeting that had died of poverty began again so soon that the normal lane never had its turn.

@@ -46,6 +46,8 @@ const FITTING_PART: f32 = 0.4;
 /// They may run ahead of that by the first of these, as a batch does. What they run ahead beyond the second is forgiven.
 const FITTING_LEAD: Duration = MINUTE;
 const LONGEST_LEAD: Duration = Duration::from_secs(300);
+/// One reading is no rate, so it holds up the next only while what waits may yet have its second disk in time.
+const LONE_HOLDS_UP_FOR: Duration = Duration::from_secs(27);
 const MINUTE: Duration = Duration::from_secs(60);
 /// About so much of a reading's record is shared with others on air, or is never sent.
 const DISK_ONLY_BYTES: u64 = 44;
@@ -74,6 +76,8 @@ pub struct Exposures {
     flows: BTreeMap<FlowId, Exposure>,
     /// When [`FITTING_PART`] of a duty cycle will have earned the airtime for all the readings so far.
     earned_at: Instant,
+    /// Whether all but the last of those had been earned when it came.
+    is_last_lone: bool,
     /// Since when readings have waited. A pause in which no neighbour was heard does not begin that anew.
     waiting_since: Instant,
 }
@@ -187,6 +191,7 @@ impl Exposures {
         let airtime =
             |one: &Neighbour| Some(one.ration.filter(|it| !(it.is_unspent && is_late()))?.airtime_in(LATE_AFTER));
         self.outruns_the_ration(io.now())
+            && !(self.is_last_lone && io.clock.least_age(oldest.stamp) >= LONE_HOLDS_UP_FOR)
             && takers(id, io).all(|one| one.ration.is_some())
             && self.fills_every_radio(id, oldest.bytes.into(), airtime, io)
     }
@@ -203,6 +208,7 @@ impl Exposures {
             Some(MINUTE.mul_f64(bytes as f64 / bytes_a_minute.max(1) as f64))
         };
         if let Some(span) = takers(id, io).map(earning).min().flatten() {
+            self.is_last_lone = self.earned_at <= io.now();
             self.earned_at = (self.earned_at.max(io.now()) + span).min(io.now() + LONGEST_LEAD);
         }
     }
