@@ -71,3 +71,15 @@ Of the 143 that CI does not play, 127 were right.
 | three that need dtn7, and one that needs rumqttd | not played | Those programs were not at hand. |
 | `successor-restart-repeats-task` | no verdict | It has none on 0.6.0 either. |
 | `failing-fast-radio-keeps-the-meeting` | no verdict | A message was refused under load, for a cause that the script does not show. A second run was right. |
+
+## Against 0.6.0
+
+34784444 and e68842c5 were timed in turn on one machine of 32 cores. Its host disturbed the second run of each. The ranges overlap, so the round shows neither a gain nor a loss on IP radios.
+
+| runs 1; 2; 3 | 0.6.0 | 0.7.0 |
+| --- | --- | --- |
+| batched accepts, thousands a second | 110; 116; 78 | 109; 76; 88 |
+| single accepts, as a share of the disk's sync rate | 0.29; 0.30; 0.35 | 0.35; 0.33; 0.33 |
+| a backlog through three nodes, thousands a second | 112; 112; 93 | 97; 70; 97 |
+| `heal-storm` on 1,000 processes, cut to 115 s: the drain, s | 78; unfinished; 59 | 59; unfinished; 68 |
+| its processor time, s | 275; 342; 265 | 256; 366; 278 |

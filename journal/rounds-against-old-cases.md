@@ -66,7 +66,7 @@ The plan's last gate was that fresh seeds and real processes pass. If it failed,
 | --- | --- | --- |
 | Both, with contention as the default. | Nothing gets worse. | Nobody gets the capacity, or can use a leaf, without knowing to ask. A full channel goes on collapsing, and 4,700 lines stay. |
 | Both, with rounds as the default. | There is a way back. | Every test and rule has two cases, and an operator cannot know which engine suits a valley. |
-| **Rounds alone.** | A LoRa star serves 150 sensors against 24, one at 1% serves 15 against 3, and a drone's pass collects 3,800 readings. The fault search fails about as often, at 0.7% of seeds. | The cases below are worse. |
+| **Rounds alone.** | A LoRa star serves 150 sensors against 24, one at 1% serves 15 against 3, and a drone's pass collects 3,800 readings. | The cases below are worse. On the same unused seeds, 141 of 19,800 fail and 5 lose a message, against 108 and 4 of 19,200 on contention. |
 
 The default was changed first, the timing was frozen 70 minutes later, and only narrow fixes followed. That closed the list above, which two earlier attempts to mend first had not. The list moved far less than feared:
 at the freeze, four scripted meshes of 1,244 failed, with one seed of the fixed ranges and one listed seed. The narrow fixes then moved one more seed.
