@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::Role;
 use embermesh_leaf::sim::SimFlash;
-use embermesh_leaf::{Config, Image, Instant, Leaf, MessageId, NodeId, OpenError, Radio, Refusal, USUAL_PERIOD};
+use embermesh_leaf::{Config, Event, Image, Instant, Leaf, MessageId, NodeId, OpenError, Radio, Refusal, USUAL_PERIOD};
 use embermesh_trust::Authority;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -104,4 +104,22 @@ fn each_refusal_has_its_cause() {
         |send: fn(&mut Leaf<SimFlash>) -> _| std::iter::repeat_with(|| send(&mut leaf)).find_map(Result::err);
     assert_eq!(refusal_of(|leaf| leaf.send_reading(Instant::ZERO, None, MONTH, b"41 C")), Some(Refusal::Full));
     assert_eq!(refusal_of(|leaf| leaf.send_alert(Instant::ZERO, None, MONTH, b"fire")), Some(Refusal::RateLimited));
+}
+
+#[test]
+fn the_flash_of_0_7_0_opens_whole() {
+    let read = |name| std::fs::read(format!("../../fixtures/0.7.0-leaf/{name}")).unwrap();
+    let config = Config { image: Image::read(&read("credentials.bin")).unwrap(), ..config() };
+    let released = SimFlash { bytes: read("store.bin"), ..SimFlash::erased(0) };
+    let changes = open(&config, released.clone(), 0).unwrap().flash().changes;
+    for cut_at in 0..=changes {
+        let mut flash = SimFlash { cut_at: Some(cut_at), ..released.clone() };
+        _ = Leaf::open(config.clone(), &mut flash, [1; 32], Instant::ZERO);
+        let mut leaf = open(&config, SimFlash { cut_at: None, ..flash }, 1).unwrap();
+        let readings = (5..165).filter(|seq| *seq > 105 || seq % 11 != 6).map(|seq| (1, seq));
+        let held = Vec::from_iter(held(&leaf).iter().map(|id| (id.flow.destination.0, id.seq)));
+        assert_eq!(held, Vec::from_iter(readings.chain([(2, 0), (2, 1)])), "cut at {cut_at}");
+        let Some(Event::Interrupted { id }) = leaf.poll_event(Instant::ZERO) else { panic!("cut at {cut_at}") };
+        assert_eq!(id.to_string(), "1-3-task-f95be89dfc01-3");
+    }
 }
