@@ -512,6 +512,25 @@ def test_a_broker_with_a_size_limit_gets_every_byte_in_smaller_parts(rig, broker
         assert joined == body
 
 
+def test_a_known_size_limit_costs_no_acknowledgement_of_a_consumer_that_begins_slowly(rig, broker):
+    broker.restart("message_size_limit 2000")
+    broker.start_post()
+
+    def answers(message):
+        # The bridge waits a second for the first part's answer, and then publishes the rest without waiting.
+        if "/reading/" in message.topic and len(broker.on("reading/3")) == 1:
+            time.sleep(1.2)
+        return True
+
+    broker.answers = answers
+    drone = rig.start(3)
+    for kind, size in ("bulk", 200_000), ("reading", 60_000):
+        drone.send(Outgoing(1, os.urandom(size), kind, receipt=True))
+    eventually(lambda: [report.outcome for report in drone.read_reports(None).items] == ["delivered"] * 2)
+    offsets = [part["offset"] for part in broker.on("reading/3")]
+    assert len(offsets) - len(set(offsets)) <= 2
+
+
 @pytest.mark.parametrize("limit", ["message_size_limit 2000", "max_packet_size 2000"])
 def test_the_reply_to_a_large_order_comes_without_its_members_if_it_must(rig, broker, other_fleet, limit):
     other_fleet.enrol_more("".join(f"{node},sensor,,\n" for node in range(4, 100)))

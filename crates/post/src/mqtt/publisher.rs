@@ -287,7 +287,10 @@ impl Publisher {
         };
         loop {
             let payload = part(message, (*accepted, self.post.now()), source, Some(offset), &body);
-            if broker.may_fit(topic, &payload) || most_bytes <= LEAST_PART_BYTES {
+            // Parts of one size differ by a few bytes, and a hang-up loses the acknowledgements that are on their way.
+            if (broker.may_fit(topic, &payload) && !broker.is_like_a_refusal(&payload))
+                || most_bytes <= LEAST_PART_BYTES
+            {
                 let end = offset + body.len() as u64;
                 return Some(Publication { payload, part: Some(offset..end), more_from: lacked_from(end) });
             }

@@ -341,6 +341,11 @@ impl Broker {
             && payload.len() < self.refused_bytes.load(Relaxed)
     }
 
+    /// Whether it is so little shorter than one that was refused that the broker would most likely hang up again.
+    pub fn is_like_a_refusal(&self, payload: &[u8]) -> bool {
+        payload.len() > self.refused_bytes.load(Relaxed) / 4 * 3
+    }
+
     /// For when the broker's settings may have been mended.
     pub fn forget_refusals(&self) {
         self.refused_bytes.store(usize::MAX, Relaxed);
