@@ -105,6 +105,22 @@ async fn many_oversized_requests_at_once_are_refused_within_a_memory_cap() {
 }
 
 #[tokio::test]
+async fn a_caller_that_is_slow_to_send_a_body_which_is_not_needed_gets_its_reply() {
+    let rig = Rig::new(&[Sensor, Post]);
+    let sensor = rig.start(1, "").await;
+    let id = sensor.client.submit(reading(2, b"x")).await.unwrap().id;
+    let body = vec![b' '; MAX_JSON_BYTES + 1];
+    for (call, status) in [("/v1/batches".to_owned(), b"413"), (format!("/v1/messages/{id}/cancel"), b"200")] {
+        let (mut stream, mut start) = (UnixStream::connect(rig.path(1, "api.sock")).unwrap(), [0; 12]);
+        write!(stream, "POST {call} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len()).unwrap();
+        stream.read_exact(&mut start).unwrap();
+        assert_eq!(&start[9..], status);
+        stream.write_all(&body).unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_full_store_says_so_and_says_to_retry() {
     let rig = Rig::new(&[Sensor, Post]);
     let sensor = rig.start(1, "storage_bytes = 131072").await;

@@ -1,12 +1,10 @@
 //! Like axum's extractors of the same names, but within the interface's limits, and failing with a [`Failure`].
 
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
 use embermesh_client::json::limits::{
     IDLE_CONNECTION, MAX_JSON_BYTES, MAX_JSON_WITH_FILE_BYTES, MAX_LARGE_REQUESTS, SMALL_JSON_BYTES,
 };
@@ -18,7 +16,6 @@ use tokio::time::timeout;
 
 use super::Failure;
 
-const DISCARD_FOR: Duration = Duration::from_secs(2);
 /// A group's file is in memory several times over: as JSON, decoded, encrypted, and in a commit whose buffer doubles.
 const MEMORY_A_JSON_BYTE: u64 = 8;
 
@@ -64,9 +61,8 @@ async fn parse<T: DeserializeOwned>(
     turns: &'static Semaphore,
     permits: u32,
 ) -> Result<(T, Turn), Failure> {
-    let (parts, mut body) = request.into_parts();
+    let mut body = request.into_body();
     if body.size_hint().lower() > most_bytes as u64 {
-        discard_unless_withheld(&parts.headers, body).await;
         return Err(too_large(most_bytes));
     }
     let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
@@ -109,18 +105,6 @@ fn too_large(most_bytes: usize) -> Failure {
     Failure::too_large(format!(
         "to spare its memory, this node takes requests of up to {most_bytes} bytes of JSON; split it, or use /v1/files"
     ))
-}
-
-/// Many clients read no reply until they have sent their whole body, and would see only a broken pipe.
-pub(super) async fn discard(mut body: Body) {
-    let _ = timeout(DISCARD_FOR, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-}
-
-/// A client that waits for "100 Continue" sends nothing unless the body is read.
-pub(super) async fn discard_unless_withheld(headers: &HeaderMap, body: Body) {
-    if !headers.contains_key(header::EXPECT) {
-        discard(body).await;
-    }
 }
 
 pub struct Query<T>(pub T);

@@ -2,7 +2,7 @@
 
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use embermesh_api::{Reply, Request};
 use embermesh_bundle::MessageId;
@@ -12,7 +12,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use tokio::time::timeout;
 
-use super::extract::{discard, discard_unless_withheld};
 use super::sending::{accepted, check_deadline};
 use super::{Failure, Json, Path, Query};
 use crate::Handle;
@@ -37,19 +36,13 @@ pub(super) struct Octets(Vec<u8>);
 pub async fn upload(
     State(node): State<Handle>,
     query: Result<Query<FileQuery>, Failure>,
-    headers: HeaderMap,
     mut body: Body,
 ) -> Result<Json<Accepted>, Failure> {
     let id = match begin(&node, query, body.size_hint().exact()).await {
         Ok(Reply::Uploading(id)) => id,
-        settled => {
-            discard_unless_withheld(&headers, body).await;
-            return accepted(settled?);
-        }
+        settled => return accepted(settled?),
     };
-    let last_reply = Upload { node, id, ended: false }.feed(&mut body).await?;
-    discard(body).await;
-    accepted(last_reply)
+    accepted(Upload { node, id, ended: false }.feed(&mut body).await?)
 }
 
 async fn begin(node: &Handle, query: Result<Query<FileQuery>, Failure>, len: Option<u64>) -> Result<Reply, Failure> {

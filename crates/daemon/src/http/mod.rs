@@ -13,6 +13,7 @@ mod sending;
 mod server;
 mod state;
 mod token;
+mod unread;
 
 use axum::Router;
 use axum::routing::{delete, get, post, put};

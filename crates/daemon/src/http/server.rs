@@ -29,6 +29,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::unread::discard_unread;
 use super::{Failure, Token};
 use crate::settings::{Api, Tcp};
 use crate::{Fault, Handle};
@@ -183,7 +184,8 @@ impl Door {
         };
         let routes = routes
             .fallback(no_such(StatusCode::NOT_FOUND))
-            .method_not_allowed_fallback(no_such(StatusCode::METHOD_NOT_ALLOWED));
+            .method_not_allowed_fallback(no_such(StatusCode::METHOD_NOT_ALLOWED))
+            .layer(middleware::map_request(discard_unread));
         Self {
             routes,
             places: Semaphore::new(MAX_CONNECTIONS).into(),
