@@ -34,14 +34,23 @@ def page():
         assert errors == []
 
 
+def build_of(commit):
+    return subprocess.check_output([Path(__file__).parents[1] / ".ci/released", commit], text=True).strip()
+
+
 @pytest.fixture(scope="session")
 def last_release():
-    return subprocess.check_output([Path(__file__).parents[1] / ".ci/released", "34784444"], text=True).strip()
+    return build_of("c1793a84")
+
+
+@pytest.fixture(scope="session")
+def release_0_6():
+    return build_of("34784444")
 
 
 @pytest.fixture(scope="session")
 def release_0_5():
-    return subprocess.check_output([Path(__file__).parents[1] / ".ci/released", "8c097293"], text=True).strip()
+    return build_of("8c097293")
 
 
 @pytest.fixture

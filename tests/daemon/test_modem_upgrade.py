@@ -1,4 +1,4 @@
-"""The modems of 0.6.0 cannot meet this release's. A valley that is changing over is in two parts, and loses nothing."""
+"""A valley on modems loses nothing while it is upgraded. From 0.6.0, whose modems meet no later release's, it is in two parts."""
 
 import shutil
 import subprocess
@@ -77,10 +77,10 @@ class Valley:
 def test_each_part_of_a_valley_works_beside_the_other_and_no_kill_loses_anything(
     rig: Rig,
     channel: list[Mock],  # noqa: F811
-    last_release: str,
+    release_0_6: str,
     stages: list[list[int]],
 ) -> None:
-    valley = Valley(rig, channel, last_release)
+    valley = Valley(rig, channel, release_0_6)
     valley.talk()
     eventually(lambda: valley.has_delivered_among(NODES))
     for number, stage in enumerate(stages):
@@ -105,12 +105,30 @@ def test_each_part_of_a_valley_works_beside_the_other_and_no_kill_loses_anything
     assert valley.received == valley.sent, "tasks come once and in order"
 
 
-def test_status_says_on_both_sides_which_node_to_upgrade(
+@pytest.mark.parametrize("order", [[1, 2, 3, 4, 5], [2, 3, 1, 4, 5]], ids=str)
+def test_a_valley_of_the_last_release_stays_whole_at_each_step(
     rig: Rig,
     channel: list[Mock],  # noqa: F811
     last_release: str,
+    order: list[int],
 ) -> None:
     valley = Valley(rig, channel, last_release)
+    for node in order:
+        valley.talk()
+        valley.upgrade(node)
+        valley.talk()
+        valley.restart(order[-node])
+        eventually(lambda: valley.has_delivered_among(NODES))
+    assert Counter(valley.received.pop(POST)) == Counter(valley.sent.pop(POST))
+    assert valley.received == valley.sent, "tasks come once and in order"
+
+
+def test_status_says_on_both_sides_which_node_to_upgrade(
+    rig: Rig,
+    channel: list[Mock],  # noqa: F811
+    release_0_6: str,
+) -> None:
+    valley = Valley(rig, channel, release_0_6)
     valley.upgrade(POST)
     eventually(lambda: 2 in valley.problems(POST) and POST in valley.problems(2))
     assert valley.problems(POST)[2] == "node 2 runs release 0.6.0 or an older one on its modem: upgrade that node"

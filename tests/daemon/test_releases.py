@@ -1,4 +1,4 @@
-"""What 0.6.0's helpers kept opens whole, and no earlier release opens what this one has written."""
+"""What earlier releases' helpers kept opens whole, and none before 0.7.0 opens what this one has written."""
 
 import shutil
 import subprocess
@@ -14,8 +14,9 @@ from embermesh import Message, Outgoing
 CLIENT = "import time, embermesh; embermesh.moments._boot = lambda: None; time.time = lambda: {}\n"
 
 
-def unpack(rig):
-    settings = rig.unpack("0.6.0", "second")
+@pytest.fixture(params=["0.6.0", "0.7.0"])
+def stored(rig, request):
+    settings = rig.unpack(request.param, "second")
     ids = dict(line.split() for line in (rig.folder / "fleet/ids").read_text().splitlines())
     return settings, ids
 
@@ -35,8 +36,8 @@ def temperatures(post):
     return sorted(point["mean"] for point in points)
 
 
-def test_the_history_and_the_held_task_of_0_6_0_go_on(rig):
-    settings, _ = unpack(rig)
+def test_the_history_and_the_held_task_go_on(rig, stored):
+    settings, _ = stored
     post = rig.start(1, settings + "[post]")
     assert (temperatures(post), post.order("held").members) == (list(range(1, 21)), {3: "held"})
     rig.start(4, settings).send(Outgoing(1, "temp_c=0"))
@@ -48,8 +49,8 @@ def test_the_history_and_the_held_task_of_0_6_0_go_on(rig):
     assert [message.body for message in page.items] == [b"held"]
 
 
-def test_the_python_client_goes_on_with_the_files_of_0_6_0(rig):
-    settings, _ = unpack(rig)
+def test_the_python_client_goes_on_with_its_files(rig, stored):
+    settings, _ = stored
     post = rig.start(1, settings + "[post]")
     rig.start(2, settings), rig.start(4, settings)
     run_client(rig, 4, "outbox = embermesh.Outbox('outbox.db'); time.sleep(600)")
@@ -59,8 +60,8 @@ def test_the_python_client_goes_on_with_the_files_of_0_6_0(rig):
     assert ["unread" in device.stdout.readline(), "new" in device.stdout.readline()] == [True, True]
 
 
-def test_a_device_skips_the_errand_that_it_ran_under_0_6_0(rig):
-    settings, _ = unpack(rig)
+def test_a_device_skips_the_errand_that_it_ran_before_the_upgrade(rig, stored):
+    settings, _ = stored
     shutil.rmtree(rig.home(1) / "data")
     rig.run("enrol", "fleet", "--replace", "1")
     post = rig.start(1, settings)
@@ -73,8 +74,8 @@ def test_a_device_skips_the_errand_that_it_ran_under_0_6_0(rig):
     assert "new" in device.stdout.readline()
 
 
-def test_the_summary_of_0_6_0_tells_of_what_damage_takes_before_the_upgrade(rig):
-    settings, ids = unpack(rig)
+def test_the_summary_tells_of_what_damage_takes_before_the_upgrade(rig, stored):
+    settings, ids = stored
     for segment in (rig.home(4) / "data").glob("v1-*.log"):
         segment.write_bytes(b"?" * segment.stat().st_size)
     sensor = rig.start(4, settings)
@@ -85,7 +86,7 @@ def files_in(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("earlier", ["last_release", "release_0_5"])
+@pytest.mark.parametrize("earlier", ["release_0_6", "release_0_5"])
 @pytest.mark.parametrize("refused", ["data", "post"])
 def test_an_earlier_release_refuses_a_folder_that_this_one_has_had_and_leaves_it_as_it_is(
     rig, request, earlier, refused

@@ -197,7 +197,7 @@ def test_a_task_that_was_shown_as_expired_does_not_run_from_an_old_folder_beside
 
 
 @pytest.mark.parametrize("old_folders", [[], ["post"]], ids=["as it was", "with an old folder"])
-@pytest.mark.parametrize("release", ["release_0_5", "last_release"])
+@pytest.mark.parametrize("release", ["release_0_5", "release_0_6", "last_release"])
 def test_what_an_earlier_release_is_holding_runs_once_and_before_later_tasks(
     rig, request, release, monkeypatch, old_folders
 ):

@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
+import pytest
 import test_mqtt
 from playwright.sync_api import Page, expect
 from rig import BINARY, Rig, eventually
@@ -180,11 +181,12 @@ def test_recv_gets_an_alert_ahead_of_a_backlog_and_everything_once(rig: Rig) -> 
     assert len({json.loads(line)["id"] for line in rest} - {alert}) == 2500
 
 
-def test_the_last_releases_recv_gets_everything_once_with_an_alert_behind_a_backlog(
-    rig: Rig, last_release: str
+@pytest.mark.parametrize("release", ["release_0_6", "last_release"])
+def test_an_earlier_releases_recv_gets_everything_once_with_an_alert_behind_a_backlog(
+    rig: Rig, request: pytest.FixtureRequest, release: str
 ) -> None:
     post, sensor = rig.enrol(MEMBERS).start(1, "[post]"), rig.start(2)
-    command = [last_release, "recv", "--json", "--socket", str(rig.home(1) / "api.sock")]
+    command = [request.getfixturevalue(release), "recv", "--json", "--socket", str(rig.home(1) / "api.sock")]
     subprocess.run(command, env=rig.environment, check=True)
     read(sensor, *range(1100))
     eventually(lambda: post.status()["inbox_unread"] == 1100)

@@ -105,6 +105,11 @@ async fn all_that_0_6_0_accepted_or_booked_is_delivered_after_the_upgrade_once_a
     deliver_all_and_the_booked("0.6.0").await;
 }
 
+#[tokio::test]
+async fn all_that_0_7_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
+    deliver_all_and_the_booked("0.7.0").await;
+}
+
 /// That release did not note how far it had served its inbox, so no later one can say that the task never ran.
 #[tokio::test]
 async fn a_task_that_0_2_0_may_have_served_is_in_doubt_and_not_expired_once_it_is_given_up() {

@@ -14,7 +14,7 @@ use crate::rig::{load, settings_text};
 
 #[test]
 fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it_however_long_its_peer_is_away() {
-    for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"] {
+    for release in ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"] {
         [0, 1000].into_iter().for_each(|days_away| send_what_was_spooled_by(release, days_away));
     }
 }

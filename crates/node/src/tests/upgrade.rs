@@ -99,6 +99,7 @@ fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
     cut_power_at_every_write("0.3.0", &[1, 2, 3, 4, 8]);
     cut_power_at_every_write("0.4.0", &[1, 2, 3, 4, 8]);
     cut_power_at_every_write("0.6.0", &[1, 2, 3, 4, 8]);
+    cut_power_at_every_write("0.7.0", &[1, 2, 3, 4, 8]);
 }
 
 fn stored_by(release: &str, node: u32) -> (SimDisk, Credentials, Now) {
