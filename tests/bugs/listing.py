@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -28,3 +29,8 @@ def at_timings(case: Path, timings: range, folder: Path) -> Iterator[Path]:
         head = json.dumps({"run": run | {"seed": run["seed"] + timing}})
         varied.write_text("\n".join([head, *rest]))
         yield varied
+
+
+def seed_at_timings(seed: int | str, timings: range, folder: Path) -> Iterator[Path]:
+    subprocess.run([BINARY, "sim", "--replay", str(seed), "--out", folder / "drawn"], capture_output=True, check=False)
+    return at_timings(folder / "drawn/case.jsonl", timings, folder)

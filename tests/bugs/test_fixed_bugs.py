@@ -3,7 +3,7 @@
 import csv
 
 import pytest
-from listing import BINARY, ROOT, at_timings, listed
+from listing import BINARY, ROOT, at_timings, listed, seed_at_timings
 from playing import play, play_script
 
 
@@ -87,15 +87,13 @@ SATURATED = {
 
 @pytest.mark.parametrize("seed", SATURATED.values(), ids=SATURATED)
 def test_a_slow_modem_is_saturated_at_no_timing(seed, tmp_path):
-    play(BINARY, "sim", "--replay", seed, "--out", tmp_path / "drawn")
-    for varied in at_timings(tmp_path / "drawn/case.jsonl", range(10), tmp_path):
+    for varied in seed_at_timings(seed, range(10), tmp_path):
         said = play(BINARY, "sim", "--replay", varied).stdout
         assert "kept    No radio is busy" in said, said
 
 
 @pytest.mark.parametrize("seed", [5060000394, 5060006133])
 def test_a_sensor_finds_out_that_its_parent_has_given_up_before_its_hello(seed, tmp_path):
-    play(BINARY, "sim", "--replay", seed, "--out", tmp_path / "drawn")
-    for varied in at_timings(tmp_path / "drawn/case.jsonl", range(10), tmp_path):
+    for varied in seed_at_timings(seed, range(10), tmp_path):
         done = play(BINARY, "sim", "--replay", varied)
         assert done.returncode == 0, done.stdout + done.stderr

@@ -13,10 +13,20 @@ from pathlib import Path
 from statistics import mean
 
 import pytest
-from listing import BINARY, ROOT, allowed, at_timings, listed
+from listing import BINARY, ROOT, allowed, at_timings, listed, seed_at_timings
 from playing import FINDS, BugShows, play, play_script
 
 TIMINGS = 20
+# Seeds that did better before modems took turns in rounds, with enough timings to show that.
+REGRESSIONS = {
+    "5040001846": TIMINGS,
+    "5060000805": 200,
+    "5060002190": TIMINGS,
+    "5060003345": 200,
+    "5060004249": TIMINGS,
+    "5060007957": TIMINGS,
+    "10000000404": 120,
+}
 # By the audit's exit code.
 ON_MODEMS = {3: "messages are late", 4: "messages or reports have yet to come at the end"}
 
@@ -77,6 +87,12 @@ def test_real_processes_do_right(line):
 @pytest.mark.parametrize("seed", allowed("seeds.txt"))
 def test_a_seed_of_the_fault_search_passes(seed):
     replay(seed, allowed("seeds.txt")[seed])
+
+
+@pytest.mark.parametrize("seed, timings", REGRESSIONS.items())
+def test_a_regression_of_rounds_passes_at_every_timing(seed, timings, tmp_path):
+    for varied in seed_at_timings(seed, range(timings), tmp_path):
+        replay(varied, allowed("seeds.txt")[seed])
 
 
 @pytest.mark.parametrize("case", sorted(ROOT.glob("tests/bugs/cases/*.jsonl")), ids=lambda it: it.stem)

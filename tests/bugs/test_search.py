@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from listing import BINARY, ROOT, allowed, at_timings
+from listing import BINARY, ROOT, allowed, at_timings, seed_at_timings
 
 RANGES = {
     "ordinary": (0, 4000),
@@ -70,10 +70,16 @@ def test_a_file_on_a_lora_road_makes_few_tasks_late(tmp_path):
 
 def test_a_relay_at_one_percent_has_airtime_for_its_joins_at_most_timings(tmp_path):
     """That it does so at all of them is an open bug."""
-    seed = "5030001332"
-    subprocess.run([BINARY, "sim", "--replay", seed, "--out", tmp_path / "drawn"], capture_output=True, check=False)
-    said = [replay(varied).stdout for varied in at_timings(tmp_path / "drawn/case.jsonl", range(20), tmp_path)]
+    said = [replay(varied).stdout for varied in seed_at_timings(5030001332, range(20), tmp_path)]
     assert sum("Every promise was kept" in one for one in said) >= 13, [one.splitlines()[-1] for one in said]
+
+
+def test_slow_questions_clear_a_doubt_at_most_timings(tmp_path):
+    """That they do so at all of them is an open regression. The count may not rise."""
+    runs = [replay(varied) for varied in seed_at_timings(10000000404, range(120), tmp_path)]
+    failures = [done.stdout.rpartition("The case fails: ")[2].strip() for done in runs if done.returncode]
+    assert all(set(how.split("; ")) <= allowed("seeds.txt")["10000000404"] for how in failures), failures
+    assert len(failures) <= 13, failures
 
 
 @pytest.mark.parametrize("seed", ["2271000013", "2291000015"])

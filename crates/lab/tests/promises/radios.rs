@@ -309,7 +309,18 @@ fn a_modem_that_has_been_cut_is_soon_taken_up_again() {
 
 #[test]
 fn a_lossy_modem_is_not_given_up_for_a_radio_that_bars_its_readings() {
-    for (seed, modem) in SEEDS.flat_map(|seed| [(seed, SUB_GHZ), (seed, LORA)]) {
+    read_over_a_lossy_modem(SEEDS);
+}
+
+/// An open regression, in docs/known-issues.md. Six tries in a row can fail by chance, and the modem then makes way.
+#[test]
+#[should_panic(expected = "is late")]
+fn nor_is_it_ever_for_long() {
+    read_over_a_lossy_modem(SEEDS.end..200);
+}
+
+fn read_over_a_lossy_modem(seeds: std::ops::Range<u64>) {
+    for (seed, modem) in seeds.flat_map(|seed| [(seed, SUB_GHZ), (seed, LORA)]) {
         let mesh = &mut fleet(seed, &[Post, Sensor], &[(1, 2, modem), (1, 2, SATELLITE)], only_urgent_at(1));
         cut(mesh, (1, 2, modem));
         join(mesh, (1, 2, modem), 0.25, false);

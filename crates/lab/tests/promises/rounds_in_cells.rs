@@ -68,7 +68,11 @@ fn assert_on_time_from(from_s: f64, waits: &[(f64, f64)]) {
 
 /// Every reading must be on a second disk within 30 s, although the post is not there to take it.
 fn assert_second_disks_when_the_post_dies(sensors: u32, radio: (u64, f64), duty_cycle: f64) {
-    for (seed, at_s) in [(1, 600.0), (2, 611.0), (3, 622.0)] {
+    assert_second_disks_at_timings(3, sensors, radio, duty_cycle);
+}
+
+fn assert_second_disks_at_timings(timings: u64, sensors: u32, radio: (u64, f64), duty_cycle: f64) {
+    for (seed, at_s) in (0..timings).map(|timing| (timing + 1, 600.0 + 11.0 * timing as f64)) {
         let death = Fault { at_s, node: POST, kind: FaultKind::Kill, for_s: 200.0, value: 0.0 };
         let mut workload = Workload { seed, faults: vec![death], ..cell(sensors, true, radio, duty_cycle) };
         workload.traffic.iter_mut().for_each(|row| (row.at_s, row.count) = (row.at_s + 300.0, 16));
@@ -99,6 +103,13 @@ fn so_they_do_under_a_duty_cycle() {
 #[should_panic(expected = "second copy late")]
 fn so_they_do_in_a_lora_camp_of_thirty() {
     assert_second_disks_when_the_post_dies(30, LORA, 0.1);
+}
+
+/// An open bug, at some timings.
+#[test]
+#[should_panic(expected = "second copy late")]
+fn so_they_do_in_a_lora_camp_of_twelve() {
+    assert_second_disks_at_timings(40, 12, LORA, 0.1);
 }
 
 #[test]
