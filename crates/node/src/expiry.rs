@@ -31,6 +31,12 @@ impl Io<'_> {
         self.proven_age_ms(class, held) + PROOF_FOLLOWS_WITHIN_MS >= held.lifetime_ms.into()
     }
 
+    /// The same, by the date under its seal. Its source's clock may have been behind, so this ends only what has been served.
+    pub fn is_ending_by_its_date(&mut self, held: &Held) -> bool {
+        let date_s = self.vault.get_piece(held.record).and_then(|stored| stored.piece.head.accepted_s);
+        self.proven_age_of(held.stamp, date_s) + PROOF_FOLLOWS_WITHIN_MS >= held.lifetime_ms.into()
+    }
+
     pub fn release_expired(&mut self, id: FlowId, pieces: &Ranges) {
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.release(pieces, Proof::Expiry(self.clock), self.vault);

@@ -129,3 +129,34 @@ fn a_question_that_seems_slow_on_its_way_leaves_nothing_new_in_doubt() {
         assert_eq!(case.symptoms(), [], "{timing}");
     }
 }
+
+const LATE_HELLO_ON_LORA: &str = include_str!("cases/late-hello-on-lora.jsonl");
+const LATE_HELLO_AT_50_KBIT: &str = include_str!("cases/late-hello-at-50-kbit.jsonl");
+
+/// Late hellos make a message from 11 or 15 s after the loss seem older than it, until its source has answered.
+#[test]
+fn a_doubt_that_a_slow_path_causes_is_not_reported_while_the_source_is_asked() {
+    for script in [LATE_HELLO_ON_LORA, LATE_HELLO_AT_50_KBIT] {
+        assert_eq!(Case::from_script(script, Default::default()).unwrap().symptoms(), []);
+    }
+}
+
+#[test]
+fn but_it_is_reported_once_the_source_has_failed_to_clear_it() {
+    let mut were_slow = 0;
+    for timing in 0..20 {
+        let mut workload = Case::from_script(LATE_HELLO_ON_LORA, Default::default()).unwrap().workload;
+        workload.seed += timing;
+        let mut mesh = Harness::of(workload, Options::default());
+        (0..3).for_each(|_| _ = mesh.send(6, 5, Class::Alert, &[7; 1500], DAY_S).unwrap());
+        mesh.run_for(24.9);
+        let id = mesh.reading(5, 1, DAY_S);
+        mesh.run_for(6.0);
+        mesh.await_doubt(id, 3000.0);
+        let listed_s = mesh.mesh().now_s();
+        mesh.run_until(3000.0, |mesh| !mesh.outcomes(id).is_empty());
+        were_slow += u32::from(mesh.mesh().now_s() - listed_s > 150.0);
+        assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![InDoubt], vec![]), "{timing}");
+    }
+    assert!(were_slow > 0, "no report waited for the source, so this tests nothing");
+}

@@ -1,6 +1,7 @@
 //! A device goes back to a copy of its disk while its application has tasks in hand.
 
 mod alerts;
+mod pages;
 mod search;
 
 use embermesh_api::Outcome::{Delivered, Expired, InDoubt, Overdue};

@@ -61,8 +61,11 @@ impl Destination<'_> {
             self.clerk.end_doubt(id, &pieces)?;
             if !may_have_arrived {
                 // These were put in doubt on a loose bound on their age. The source's exact age shows that no lost disk had
-                // them. One that is cancelled needs an entry, as below, and a task has had its own.
-                let cleared = self.clerk.ledger_mut(id).tally.in_doubt.intersection(&pieces);
+                // them. One that is cancelled needs an entry, as below, and a task has had its own. What this disk has served
+                // stays in doubt.
+                let ledger = self.clerk.ledger_mut(id);
+                let served = ledger.may_have_run().cloned().unwrap_or_default();
+                let cleared = ledger.tally.in_doubt.intersection(&pieces).without(&served);
                 let messages: Vec<_> = span.each_message().filter(|one| cleared.contains(one.start)).collect();
                 let untold = messages.iter().filter(|_| span.ends_in_s > 0 && id.class != Class::Task);
                 self.clerk.enter(id, untold.cloned())?;

@@ -21,6 +21,9 @@ impl Destination<'_> {
             // A copy of the disk from before this would not wait for the record, so the next position must show it to be old.
             self.clerk.books.log.revise(&permit, self.clerk.io.vault);
         }
+        if self.clerk.has_a_record() {
+            self.clerk.take_back_prelude();
+        }
         let ids: Vec<FlowId> = self.clerk.io.flows.ending_here().map(|(&id, _)| id).collect();
         for &id in &ids {
             self.clerk.books.arrivals.reconsider(id);

@@ -129,6 +129,9 @@ pub struct Ledger {
     pub queued: Ranges,
     /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
     pub once_in_doubt: Ranges,
+    /// Pieces that are in doubt only because they were slow on their way. No notice names them while their source, which
+    /// may clear them, is being asked.
+    pub in_question: Ranges,
     /// Tasks in doubt that the application says it lacks, and that wait for their turn. A restart lists them again.
     pub lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
@@ -161,6 +164,7 @@ impl Ledger {
             once_in_doubt,
             lacked,
             withdrawn,
+            in_question: Ranges::default(),
             untold: Ranges::default(),
             task_ids: Ranges::default(),
             vouching: Vouching::default(),
@@ -311,7 +315,9 @@ impl Ledger {
         vault.rewrite_note(permit, &mut self.slot, note);
     }
 
-    pub fn publish(&mut self, synced: Tally) {
+    pub fn publish(&mut self, mut synced: Tally) {
+        synced.in_doubt.subtract(&self.in_question);
+        self.in_question.subtract(&synced.closed());
         self.publish_from(self.uncut.as_ref().map_or(0, |uncut| uncut.1), synced);
     }
 

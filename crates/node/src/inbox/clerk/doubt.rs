@@ -91,6 +91,10 @@ impl Clerk<'_> {
             return Ok(());
         }
         let permit = self.permit_to_amend(id, pieces.iter().len())?;
+        let firsts = self.io.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces));
+        let slow = firsts.filter(|first| self.is_doubted_for_slowness(self.dated(first), first.retried.earlier_s()));
+        let slow: Ranges = slow.map(Held::onward).collect();
+        self.ledger_mut(id).in_question.add(&slow);
         self.amend(&permit, id, |tally| tally.in_doubt.add(pieces));
         if id.class == Class::Task {
             self.books.arrivals.reconsider(id);

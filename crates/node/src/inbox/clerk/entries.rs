@@ -133,12 +133,16 @@ impl Clerk<'_> {
         let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
         let is_open = self.books.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
         if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.io.clock)) {
-            self.books.served.prelude.is_given = false;
-            self.books.settle_served(self.io.vault);
+            self.take_back_prelude();
             return None;
         }
         let page_end = self.books.ahead.end_of_page(first, most);
         if most > 0 && !self.has_a_record() {
+            // A prelude would mark entries as served, although the next read will bring the record and need none.
+            let is_due = self.books.recall.has_a_position() && self.books.log.end() > self.servable_end();
+            if is_due && self.asks_for_the_record(|_| false) {
+                return None;
+            }
             return self.prepare_prelude(page_end);
         }
         let log = &mut self.books.log;

@@ -68,6 +68,12 @@ impl Clerk<'_> {
         self.hand_over(self.books.log.empty_page(), 0)
     }
 
+    /// Has the disk say that no more was served than the pages held.
+    pub fn take_back_prelude(&mut self) {
+        self.books.served.prelude.is_given = false;
+        self.books.settle_served(self.io.vault);
+    }
+
     /// The owner is handed a page, which ends at `entries_end` if it has any entries.
     pub(super) fn advance_prelude(&mut self, entries_end: Option<u64>) {
         let is_spent = entries_end.is_some_and(|end| !(self.is_polled() && self.prelude_has_entries_from(end)));

@@ -129,6 +129,6 @@ impl Clerk<'_> {
         let is_over = self.io.clock.age(first.stamp).least >= first.lifetime_ms.into();
         // Its age may then be its source's word, by a cancellation.
         let is_called_off = self.books.ledgers.get(&id).is_some_and(|ledger| ledger.has_had_its_turn(first.seq));
-        is_over && (is_called_off || self.io.is_surely_ending(id.class, first))
+        is_over && (is_called_off || self.io.is_surely_ending(id.class, first) || self.io.is_ending_by_its_date(first))
     }
 }

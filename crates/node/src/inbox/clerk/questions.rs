@@ -1,6 +1,6 @@
 //! When a device asks an issuer for its [word](crate::inbox::books::vouching).
 
-use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 use embermesh_clock::Age;
 use embermesh_wire::MOST_RANGES;
 use embermesh_wire::control::{Control, Query, Trailing};
@@ -12,6 +12,21 @@ impl Clerk<'_> {
     /// Asks the source about tasks in doubt, and about other messages that may be newer than the loss. Returns when to ask
     /// again.
     pub fn ask_about_marginal_doubts(&mut self, id: FlowId) -> Option<Instant> {
+        let again_at = self.ask_if_of_use(id);
+        let open = if again_at.is_some() { self.open_doubts(id) } else { Ranges::default() };
+        let ledger = self.books.ledgers.get(&id)?;
+        // No answer will clear these now, so the next notice names them. With no room, that waits for the next review.
+        let standing = ledger.in_question.intersection(&ledger.tally.in_doubt).without(&open);
+        if !standing.is_empty()
+            && let Ok(permit) = self.permit_to_amend(id, 0)
+        {
+            self.ledger_mut(id).in_question.subtract(&standing);
+            self.amend(&permit, id, |_| {});
+        }
+        again_at
+    }
+
+    fn ask_if_of_use(&mut self, id: FlowId) -> Option<Instant> {
         let (flow, lost_at) = (self.io.flows.get(&id)?, self.books.lost_at()?);
         let latest = flow.get(flow.destination.in_doubt.last()?)?.stamp;
         let (loss, message) = self.io.clock.ages_together(lost_at, latest);

@@ -2,6 +2,7 @@
 
 use embermesh_api::position::Stretch;
 use embermesh_api::{Entry, MAX_INLINE_BYTES, Position};
+use embermesh_bundle::MessageId;
 use embermesh_vault::NoRoom;
 
 use super::Desk;
@@ -13,7 +14,7 @@ use crate::inbox::clerk::Clerk;
 impl Desk {
     /// What a page of `most` entries begins with, from the log before `end`. `None` if the page must wait for a sync.
     ///
-    /// A position says the same of every alert in its stretch, so they end before one that cannot be served.
+    /// A position says the same of every alert in its stretch, so they end before one that is open and cannot be served.
     pub(super) fn alerts_ahead(&mut self, clerk: &mut Clerk, most: usize, end: u64) -> Option<Vec<(Entry, Position)>> {
         let head = clerk.books.log.acknowledged();
         let page_end = clerk.books.ahead.end_of_page(head, most as u64);
@@ -30,27 +31,38 @@ impl Desk {
             if index >= allowed && alerts.end > page_end.max(self.alerts_shown_end) && alerts.end <= allowed {
                 break;
             }
-            match self.standing(clerk, index, id, pieces) {
+            let message = MessageId { flow: id, seq: pieces.start };
+            let is_open = clerk.books.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(message.seq));
+            let start = if items.is_empty() { index } else { alerts.start };
+            let next = Position { alerts: Stretch { start, end: index + 1 }, ..clerk.books.log.position(head) };
+            match self.standing(clerk, index, id, pieces.clone()) {
                 EntryState::Ready(alert) => {
-                    alerts = Stretch { start: if items.is_empty() { index } else { alerts.start }, end: index + 1 };
-                    bytes += alert.len.min(MAX_INLINE_BYTES);
-                    items.push((Entry::Message(alert), Position { alerts, ..clerk.books.log.position(head) }));
+                    (alerts, bytes) = (next.alerts, bytes + alert.len.min(MAX_INLINE_BYTES));
+                    items.push((Entry::Message(alert), next));
                 }
                 EntryState::Passed => {}
                 // The mark of what may have been served must not pass it, or it would end in doubt and not expired.
-                EntryState::Stale if !clerk.books.served.has(index, id.class) => {
-                    if items.is_empty() && self.withdraw_stale(clerk, id) {
+                state @ (EntryState::Stale | EntryState::Damaged) if !clerk.books.served.has(index, id.class) => {
+                    let is_gone = match state {
+                        EntryState::Stale => self.withdraw_stale(clerk, id),
+                        _ => self.withdraw(clerk, id, pieces.into()),
+                    };
+                    if is_gone {
                         return None;
                     }
                     break;
                 }
                 _ if items.is_empty() => {}
+                EntryState::Skipped if !is_open => items.push((Entry::Skipped(message), next)),
+                // Those before it would pass nothing, and have their turn on this page.
+                _ if alerts.end <= page_end => (items, alerts, bytes) = Default::default(),
                 _ => break,
             }
             if items.len() == most || bytes >= MOST_PAGE_BYTES {
                 break;
             }
         }
+        items.retain(|(_, next)| next.alerts.end <= alerts.end);
         if alerts.end <= page_end {
             Some(Vec::new())
         } else if alerts.end <= allowed {
