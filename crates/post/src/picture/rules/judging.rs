@@ -1,4 +1,4 @@
-//! Turns readings into alerts, one for each spell beyond a rule.
+//! Turns readings into alerts, one for each spell beyond a rule, and another each time that it grows far worse.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,6 +8,7 @@ use super::rule::Verdict;
 use super::spells::Joining;
 use super::{Threshold, Unread};
 use crate::clock::Moment;
+use crate::picture::alerts::Alert;
 use crate::picture::fields::{Contents, Fields};
 use crate::picture::nodes::Heard;
 use crate::picture::{Excerpt, Picture};
@@ -49,6 +50,23 @@ pub(super) fn findings_in(words: &str) -> Option<Vec<(&str, &str)>> {
     words.split(BETWEEN_RULES).map(finding).collect()
 }
 
+/// What met one rule, if this is an alert for that.
+pub(super) fn finding_for<'a>(alert: &'a Heard, rule: &str) -> Option<&'a str> {
+    let words = alert.body.text.as_deref().filter(|_| alert.id.flow.class == Class::Reading)?;
+    findings_in(words)?.into_iter().find_map(|(its, finding)| (its == rule).then_some(finding))
+}
+
+/// Whether whoever has seen an alert for a rule needs none for this reading of the same spell.
+pub(super) fn stands_for(
+    alert: &Heard,
+    (text, rule): (&str, &Threshold),
+    reading: &Heard,
+    values: impl IntoIterator<Item = f64>,
+) -> Option<bool> {
+    let may_be_an_earlier_fire = alert.may_be_older && !reading.may_be_older;
+    Some(!rule.outgrows(values, finding_for(alert, text)?) && !may_be_an_earlier_fire)
+}
+
 /// The fields that an alert's words give as having met its rules.
 pub fn values_in(words: &str) -> Fields {
     let of_one = |(rule, finding): (&str, &str)| rule.parse::<Threshold>().ok()?.values_in(finding);
@@ -59,7 +77,11 @@ impl Picture {
     /// Judges a reading by every rule, or `only` by one.
     pub fn judge(&mut self, reading: &Heard, evidence: Evidence, only: Option<&str>, now: Moment) {
         let (&Heard { id, at, .. }, node) = (reading, reading.id.flow.source);
-        if id.flow.class != Class::Reading {
+        // Yesterday's fire may look like this morning's, if the post that tells of it has left out the night.
+        let may_be_older = reading.may_be_older || Some(at) < self.ledger.unsure_before;
+        if id.flow.class != Class::Reading
+            || (may_be_older && matches!(evidence, Evidence::Alert | Evidence::Hearsay(_)))
+        {
             return;
         }
         let (mut due, mut has_spare) = (BTreeMap::<MessageId, (Moment, BTreeSet<String>)>::new(), false);
@@ -74,7 +96,7 @@ impl Picture {
                 None if self.nodes.has_several_posts() => Joining::Never,
                 None => Joining::ByNumber,
             };
-            let (mut matters, mut is_worth_keeping) = (true, false);
+            let (mut matters, mut is_worth_keeping, mut own_values) = (true, false, None);
             match evidence {
                 Evidence::Alert if names(reading, text) => spells.note_met(id, at, None, Some(id), now),
                 Evidence::Alert => continue,
@@ -86,7 +108,8 @@ impl Picture {
                             if is_own || rule.gap.is_some() {
                                 spells.note_in_run(id, reading.body.bytes);
                             }
-                            spells.note_met(id, at, is_own.then_some(values), None, now);
+                            own_values = is_own.then_some(values);
+                            spells.note_met(id, at, own_values, None, now);
                         }
                         Verdict::Unread(cause) if is_own => {
                             let before = self.rules.unread.get(text);
@@ -109,6 +132,15 @@ impl Picture {
             for peak in spells.settle(now, joining, &mut has_spare) {
                 let words = words_for(&rule.finding(peak.values()), text);
                 due.entry(peak.id).or_insert((peak.at, BTreeSet::new())).1.insert(words);
+            }
+            if let Some((values, span)) = own_values.and_then(|values| Some((values, spells.span_at(at)?))) {
+                let of_its_spell = self.alerts.of_node(node).filter(|alert| span.contains(&alert.heard.at));
+                let stand_for_it = |alert: &Alert| stands_for(&alert.heard, (text, rule), reading, values);
+                let mut verdicts = of_its_spell.filter_map(stand_for_it).peekable();
+                if verdicts.peek().is_some() && !verdicts.any(|stands| stands) {
+                    due.entry(id).or_insert((at, BTreeSet::new())).1.insert(words_for(&rule.finding(values), text));
+                    has_spare = true;
+                }
             }
             if is_shared {
                 lulls.extend(spells.lulls_to_tell().map(|(beside, at)| (text.clone(), beside, at)));

@@ -148,8 +148,18 @@ impl Threshold {
 
     /// How far beyond its first condition a finding is.
     pub(super) fn excess_in(&self, finding: &str) -> Option<f64> {
-        let (Condition { sign, limit, .. }, value) = (self.conditions.first()?, self.values_in(finding)?.first()?.1);
-        Some(if sign.starts_with('>') { value - limit } else { limit - value })
+        Some(self.conditions.first()?.excess_of(self.values_in(finding)?.first()?.1))
+    }
+
+    /// Whether these values are so much worse than a finding, by any condition, that whoever was shown that must be told.
+    pub(super) fn outgrows(&self, values: impl IntoIterator<Item = f64>, finding: &str) -> bool {
+        let shown = self.values_in(finding).into_iter().flatten().map(|(_, value)| value);
+        self.conditions.iter().zip(values).zip(shown).any(|((condition, value), shown)| {
+            let (excess, shown) = (condition.excess_of(value), condition.excess_of(shown));
+            // What falls towards zero has only the limit's own size to fall by.
+            let least_step = condition.limit.abs() / if condition.sign.starts_with('>') { 1.0 } else { 2.0 };
+            excess > shown && excess - shown >= shown.max(least_step)
+        })
     }
 }
 
@@ -175,6 +185,10 @@ impl Condition {
             }
         }
         Ok(met.or(all.first()).map(|&[decimal, _]| decimal))
+    }
+
+    fn excess_of(&self, value: f64) -> f64 {
+        if self.sign.starts_with('>') { value - self.limit } else { self.limit - value }
     }
 
     fn is_met_by(&self, value: f64) -> bool {

@@ -1,4 +1,5 @@
-//! Raises an alert when a sensor's readings stop. If a silent node lies on the way, that has one alert for all behind it.
+//! Raises an alert when a sensor's readings stop. If a relay is known to have fallen silent with it, that has one alert for
+//! all behind it. In doubt, each sensor has its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,8 +10,11 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Role, Wire};
 use super::judging::{words_for, words_of};
 use crate::clock::Moment;
 use crate::picture::Picture;
-use crate::picture::nodes::Heard;
+use crate::picture::nodes::{Heard, Known, Nodes};
 use crate::shelf::{Row, Table, Which};
+
+/// A node that sends no readings reports its health every 20 minutes, unless it is far from its post.
+const CHECKUP_MISSED_AFTER: Duration = Duration::from_secs(22 * 60);
 
 pub(super) struct Silences {
     spans: BTreeMap<String, Duration>,
@@ -48,6 +52,54 @@ fn id_of(node: NodeId, last: MessageId, (rule, count): (&str, u32)) -> MessageId
     MessageId { flow: FlowId { source: node, class: Class::Control, ..last.flow }, seq }
 }
 
+/// What the paths say of the relays. Those behind one fall silent at about the same time as it does, and some sooner.
+struct Relays<'a> {
+    nodes: &'a Nodes,
+    me: NodeId,
+    now: Moment,
+    /// Half of the rule's time, in which each sensor has a reading.
+    quiet_after: Duration,
+    /// For each, the last sign of life of any node behind it.
+    passed_on: BTreeMap<NodeId, Moment>,
+}
+
+impl<'a> Relays<'a> {
+    fn new(nodes: &'a Nodes, me: NodeId, quiet_after: Duration, now: Moment) -> Self {
+        let mut passed_on = BTreeMap::new();
+        for (node, alive) in nodes.all().filter_map(|known| Some((known.node, known.alive?))) {
+            for hop in nodes.path_of(node) {
+                passed_on.entry(hop.node).and_modify(|at| *at = alive.max(*at)).or_insert(alive);
+            }
+        }
+        Self { nodes, me, now, quiet_after, passed_on }
+    }
+
+    fn is_quiet(&self, since: Moment) -> bool {
+        self.now.since(since) > self.quiet_after
+    }
+
+    fn has_gone_quiet(&self, hop: &Known) -> bool {
+        let last = hop.alive.map(|alive| self.passed_on.get(&hop.node).map_or(alive, |&at| at.max(alive)));
+        hop.node != self.me && !hop.is_retired && last.is_some_and(|at| self.is_quiet(at))
+    }
+
+    /// Whether it would have spoken by now, and nothing behind it has gone on without it.
+    fn is_to_blame(&self, hop: &Known) -> bool {
+        let Some(alive) = hop.alive else { return false };
+        let is_near = |one: Moment, later: Moment| later.since(one) <= self.quiet_after;
+        let is_heard_directly = self.nodes.path_of(hop.node).first().is_some_and(|next| next.role == Some(Role::Post));
+        let was_reading = hop.reading.is_some_and(|reading| is_near(reading.at, alive));
+        (was_reading || is_heard_directly || self.now.since(alive) > CHECKUP_MISSED_AFTER)
+            && self.passed_on.get(&hop.node).is_none_or(|&passed| is_near(alive, passed))
+    }
+
+    /// Of the relays that explain a sensor's silence, the one that is nearest the post.
+    fn cause_for(&self, sensor: &Known) -> Option<Known<'a>> {
+        let path = self.has_gone_quiet(sensor).then(|| self.nodes.path_of(sensor.node))?;
+        path.into_iter().take_while(|hop| self.has_gone_quiet(hop)).filter(|hop| self.is_to_blame(hop)).last()
+    }
+}
+
 impl Picture {
     /// The post `me` has been able to hear since `listening`, and counts no silence before that.
     pub fn judge_silences(&mut self, me: NodeId, listening: Moment, now: Moment) {
@@ -61,16 +113,16 @@ impl Picture {
     fn judge_silence(&mut self, rule: &str, span: Duration, me: NodeId, now: Moment) {
         let Silences { raised, cut_off, .. } = &mut self.rules.silences;
         let (mut behind, mut due) = (BTreeMap::<NodeId, usize>::new(), BTreeMap::new());
-        // Those behind a relay fall silent at about the same time as it does, and some of them sooner.
-        let is_quiet = |since: Moment| now.since(since) > span / 2;
+        let relays = Relays::new(&self.nodes, me, span / 2, now);
+        let is_quiet = |since| relays.is_quiet(since);
         let sensors =
             self.nodes.all().filter(|known| known.role == Some(Role::Sensor) && !known.is_revoked && !known.is_retired);
-        for (node, last) in sensors.filter_map(|it| Some((it.node, it.reading.filter(|last| is_quiet(last.at))?))) {
+        for (sensor, last) in sensors.filter_map(|it| Some((it, it.reading.filter(|last| is_quiet(last.at))?))) {
+            let node = sensor.node;
             let (key, is_silent) = ((rule.to_owned(), node), now.since(last.at) > span);
-            match self
-                .nodes
-                .silent_on_the_way(node, |hop| hop.node != me && !hop.is_retired && hop.alive.is_some_and(is_quiet))
-            {
+            match relays.cause_for(&sensor) {
+                // Its silence has had an alert of its own, and says nothing of the relay.
+                Some(_) if raised.get(&key).is_some_and(|&since| last.at <= since) => {}
                 Some(cause) => {
                     cut_off.insert(key, now);
                     *behind.entry(cause.node).or_default() += 1;

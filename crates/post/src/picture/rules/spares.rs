@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::judging::{Evidence, findings_in};
+use super::judging::{Evidence, finding_for, findings_in, stands_for};
 use super::{Rules, Threshold};
 use crate::clock::Moment;
 use crate::picture::Picture;
@@ -44,6 +44,13 @@ fn gravities(alert: &Alert) -> Vec<(&str, Gravity)> {
     verdicts.and_then(|all| all.into_iter().map(gravity).collect()).unwrap_or_default()
 }
 
+/// Gravity goes only by a rule's first condition.
+fn may_give_way(alert: &Alert, heir: &Alert, text: &str) -> Option<bool> {
+    let rule: Threshold = text.parse().ok()?;
+    let values = rule.values_in(finding_for(&alert.heard, text)?)?.into_iter().map(|(_, value)| value);
+    stands_for(&heir.heard, (text, &rule), &alert.heard, values)
+}
+
 impl Rules {
     fn note_given_way(&mut self, print: Print, spare: GivenWay) {
         self.given_way.insert(print, spare);
@@ -75,7 +82,10 @@ impl Picture {
             if alert.is_hearsay && gravities(alert).iter().any(has_a_gap) {
                 return None;
             }
-            let heir_for = |(rule, own)| Some(gravest.get(&spell_of(rule, alert)?).filter(|heir| heir.0 > own)?.2);
+            let heir_for = |(rule, own)| {
+                let heir = gravest.get(&spell_of(rule, alert)?).filter(|heir| heir.0 > own)?.2;
+                may_give_way(alert, self.alerts.with_print(heir)?.1, rule)?.then_some(heir)
+            };
             let heirs = gravities(alert).into_iter().map(heir_for).collect::<Option<Vec<_>>>()?;
             let (heard, &Alert { possible_repeat, is_hearsay, .. }) = (alert.heard.clone(), alert);
             (!heirs.is_empty())

@@ -3,6 +3,7 @@
 //! A burst is readings that meet the rule, each within ten minutes of the next. A spell is one burst, or several that are
 //! [joined](Joining), as a sensor gives that reports every hour.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embermesh_bundle::{MessageId, pieces_in};
@@ -254,6 +255,12 @@ impl Spells {
     /// Counts the spells before the one that has this moment.
     pub fn spell_at(&self, at: Moment) -> Option<usize> {
         self.bursts.chunk_by(|_, next| next.continues).position(|spell| spell.iter().any(|burst| burst.has(at)))
+    }
+
+    /// The first and last moments of the spell that has this one.
+    pub fn span_at(&self, at: Moment) -> Option<RangeInclusive<Moment>> {
+        let spells = self.bursts.chunk_by(|_, next| next.continues);
+        spells.map(|spell| spell[0].first.0..=spell[spell.len() - 1].last.0).find(|span| span.contains(&at))
     }
 
     /// Makes this the alert of its spell, and of its own burst in that. So if the spell is parted, the other part raises one.

@@ -182,6 +182,45 @@ fn no_acknowledgement_covers_what_its_maker_was_not_shown() {
 }
 
 #[test]
+fn an_acknowledgement_does_not_cover_a_fire_that_grows_far_worse() {
+    for (is_acknowledged, expected) in
+        [(true, &[(0, 61, true), (3, 130, true), (5, 340, true)][..]), (false, &[(5, 340, false)])]
+    {
+        let [mut one, mut other] = [1, 3].map(|number| post(number, &[]));
+        for (minute, value) in [61, 70, 110, 130, 190, 340, 61, 400].into_iter().enumerate() {
+            hear(&mut one, minute, minute as u64, &format!("t={value}"));
+            is_acknowledged.then(|| acknowledge_all(&mut one));
+            one.exchange_with(&mut other, NOW);
+        }
+        assert_eq!([&one, &other].map(shown), [expected; 2]);
+    }
+}
+
+#[test]
+fn a_fire_of_unknown_age_hides_no_new_one() {
+    let old = reading(NodeId(1), 0, Duration::from_secs(60), "t=90");
+    let [mut one, mut other, mut direct] = [1, 3, 4].map(|number| post(number, &[]));
+    one.hear(&old, false, NOW);
+    acknowledge_all(&mut one);
+    other.ledger.unsure_before = Some(NOW);
+    one.tell(&mut other, NOW);
+    direct.hear(&embermesh_api::Delivery { may_be_older: true, ..old }, false, NOW);
+    for picture in [&mut other, &mut direct] {
+        (1..4).for_each(|seq| hear(picture, seq, LAST_MINUTE, "t=70"));
+        assert_eq!(minutes_of_alerts(picture), [LAST_MINUTE - 1, LAST_MINUTE]);
+    }
+}
+
+#[test]
+fn a_fire_that_grows_by_a_rules_second_condition_has_one_more_alert() {
+    let mut picture = post_with("rh<15 and t>50", &[], 1, &[]);
+    for (seq, body) in ["rh=10 t=51", "rh=12 t=400", "rh=12 t=410", "rh=11 t=390"].iter().enumerate() {
+        hear(&mut picture, seq, seq as u64, body);
+    }
+    assert_eq!(minutes_of_alerts(&picture), [0, 1]);
+}
+
+#[test]
 fn an_alert_that_waits_does_not_give_way_to_one_that_was_acknowledged_elsewhere() {
     for (first, second) in [(61, 340), (95, 95), (340, 61)] {
         for is_first_to_ask in [true, false] {
@@ -363,6 +402,49 @@ fn a_silent_relay_has_one_alert_for_all_behind_it_and_they_have_time_to_come_bac
     assert_eq!(words_of_alerts(&watched_for_silence(62, is_up)), [relay]);
     let alone = (3, "its readings have stopped (rule: silent 10m)");
     assert_eq!(words_of_alerts(&watched_for_silence(90, is_up)), [alone, relay]);
+}
+
+/// Sensors 4 to 6 are behind node 3, which is behind sensor 2. Node 3 is a mast, which sends no readings.
+fn watched_behind_a_mast(rule: &str, minutes: u64, is_up: impl Fn(u32, u64) -> bool) -> Vec<u32> {
+    let roles = (1..=6).map(|node| (NodeId(node), if node == 1 { Role::Post } else { Role::Sensor }));
+    let mut picture = Picture::load(roles, &[], &[]).unwrap();
+    picture.rules.add(rule.parse().unwrap());
+    for minute in 0..minutes {
+        let now = NOW.plus(Duration::from_secs(60 * minute));
+        for node in (2..=6).filter(|&node| is_up(node, minute) && (node != 3 || minute % 20 == 0)) {
+            let mut one = reading(NodeId(1), minute as usize, Duration::ZERO, "t=20");
+            one.id.flow.source = NodeId(node);
+            picture.nodes.hear_health(one.id, now, &health_via((node - 1).min(3)));
+            (node != 3).then(|| picture.hear(&one, false, now));
+        }
+        picture.judge_silences(NodeId(1), NOW, now);
+    }
+    words_of_alerts(&picture).into_iter().rev().map(|(node, _)| node).collect()
+}
+
+#[test]
+fn a_mast_that_passes_readings_is_not_blamed_for_a_burnt_sensor() {
+    for first in 20..40 {
+        let is_up = |node, minute| minute < [99, 99, first, first + 6, 99][node as usize - 2];
+        assert_eq!(watched_behind_a_mast("silent 4m", 60, is_up), [4, 5], "from minute {first}");
+    }
+}
+
+#[test]
+fn nor_is_one_that_was_not_due_to_speak_but_one_that_has_missed_its_report_is() {
+    for first in 20..40 {
+        assert_eq!(watched_behind_a_mast("silent 4m", 90, |node, minute| node < 4 || minute < first), [4, 5, 6]);
+        assert_eq!(watched_behind_a_mast("silent 45m", 200, |node, minute| node < 3 || minute < first), [3]);
+        assert_eq!(watched_behind_a_mast("silent 4m", 90, |_, minute| minute < first), [2]);
+    }
+}
+
+#[test]
+fn a_sensor_that_has_outlived_its_relay_has_its_own_alert() {
+    let picture = watched_for_silence(90, |node, minute| minute < [20, 60, 99, 99, 99][node as usize - 2]);
+    assert_eq!(Vec::from_iter(words_of_alerts(&picture).into_iter().map(|(node, _)| node)), [3, 2]);
+    let picture = watched_for_silence(90, |node, minute| minute < [20, 60, 20, 20, 99][node as usize - 2]);
+    assert_eq!(words_of_alerts(&picture)[0], (3, "its readings have stopped (rule: silent 10m)"));
 }
 
 #[test]
