@@ -405,6 +405,39 @@ fn a_flood_from_one_sensor_does_not_keep_anothers_fire_from_a_post_that_was_cut_
     assert_eq!(at(&mut posts, 2, |picture, _| Vec::from_iter(picture.alerts.by_node().map(|it| it.len()))), [1, 9999]);
 }
 
+fn acknowledge_all(posts: &mut Posts, post: u32) {
+    at(posts, post, |picture, _| {
+        picture.alerts.acknowledge(u64::MAX, None, &Acknowledger { post: NodeId(post), name: None })
+    });
+    posts.run_for(2.0);
+}
+
+#[test]
+fn a_post_that_comes_back_by_a_slow_link_never_shows_an_acknowledged_alert_as_waiting() {
+    let (mut posts, mut dice) = (fleet(2, 0, 9600), ChaCha8Rng::seed_from_u64(1));
+    (0..24).for_each(|seq| hear(&mut posts, 1, 100, Class::Alert, seq, format!("{:?}", dice.random::<[u32; 8]>())));
+    posts.run_for(2.0);
+    acknowledge_all(&mut posts, 1);
+    posts.harness.connect(1, 2);
+    for _ in 0..3000 {
+        posts.run_for(0.1);
+        assert!(!acknowledged(&mut posts, 2).contains(&false));
+    }
+    assert_eq!(acknowledged(&mut posts, 2).len(), 24);
+}
+
+#[test]
+fn a_new_post_is_told_of_an_acknowledgement_that_a_seasons_others_have_followed() {
+    let mut posts = fleet(2, 0, 1_000_000);
+    for (sensor, count) in [(100, 1), (101, 7000), (102, 7000), (103, 7000)] {
+        (0..count).for_each(|seq| hear(&mut posts, 1, sensor, Class::Alert, seq, format!("fire {seq}")));
+        acknowledge_all(&mut posts, 1);
+    }
+    trunk(&mut posts, 1, 2, 99.0);
+    posts.run_for(60.0);
+    assert!(acknowledged(&mut posts, 2) == [true; 10_000]);
+}
+
 #[test]
 fn a_sensor_that_cooled_at_another_post_raises_an_alert_when_it_is_hot_again() {
     let mut posts = fleet(2, 0, 1_000_000);

@@ -13,7 +13,7 @@ use embermesh_bundle::{Class, Malformed, NodeId, Role, Wire};
 use super::fact::{Fact, Start, Topic, Writer};
 use super::ledger::{Claims, Ledger};
 use super::packet::{Answer, Ask, Packet, pack, unpack};
-use super::pass::{Pass, Step, lacking};
+use super::pass::{Pass, Step, add_acknowledgements, lacking};
 use super::ways::{Budget, LEAST_ROOM, MOST_ROOM, Survey, Way};
 use crate::clock::Moment;
 use crate::picture::Picture;
@@ -342,6 +342,7 @@ impl Exchange {
                 self.awaited.take_if(|(awaited, _)| *awaited == post);
                 let Some(claims) = peer.follow(answer, &mut facts) else { return Ok(None) };
                 (!facts.is_empty()).then(|| before_dating(unsure_before));
+                picture.ledger.unsure_before = picture.ledger.unsure_before.max(unsure_before);
                 let was_told_all = peer.nudged >= last_alert(&picture.ledger);
                 picture.merge_all(facts, now);
                 claims.into_iter().for_each(|(writer, number)| picture.ledger.claim(writer, number));
@@ -403,6 +404,7 @@ impl Peer {
                 let is_unchanged = ledger.since(cursor.topic, cursor.since).next().is_none();
                 steps.extend((!(is_unchanged && step.is_idle())).then_some(step));
             }
+            add_acknowledgements(&mut facts, ledger, claims);
             let facts = pack(facts, ledger, now);
             if facts.len() + steps.iter().map(Step::fragment_bytes).sum::<usize>() <= room || unpacked_room <= room {
                 let (asker, answerer, serial) = (ask.asker, start, ask.serial);

@@ -17,7 +17,8 @@ use crate::shelf::{Row, Which, json};
 const ROW_BYTES: usize = 512 << 10;
 /// A group that was removed can come back from a post that has been away for more removals than this.
 const MOST_REMOVALS: usize = 10_000;
-/// Their place among the kinds that are bounded.
+/// Their places among the kinds that are bounded.
+const ACKNOWLEDGEMENTS: usize = 1;
 const TASKS: usize = 2;
 
 /// For each writer, the number up to which a post has every fact, or one that outranks it.
@@ -248,22 +249,46 @@ impl Ledger {
         // Counted first, so that a writer which replaces its only fact keeps its claim.
         self.writers.entry(fact.writer).or_default().facts += 1;
         self.unsaved_writers.insert(fact.writer);
-        self.remove(&fact.key);
+        self.take_out(&fact.key);
         self.last_turn += 1;
         self.by_turn.insert((fact.key.topic(), self.last_turn), fact.key.clone());
-        let turn = self.last_turn;
-        let oldest = self.peers_of(&fact).and_then(|(kind, most)| kind.insert(&fact, turn, most));
-        self.facts.insert(fact.key.clone(), (self.last_turn, fact));
-        if let Some(Key::Task(id)) = oldest.inspect(|key| self.remove(key)) {
-            self.dropped_tasks.push(id);
+        let key = fact.key.clone();
+        self.facts.insert(key.clone(), (self.last_turn, fact));
+        self.bound(&key);
+    }
+
+    /// Counts a fact against the bound of its kind.
+    fn bound(&mut self, key: &Key) {
+        let Some((turn, fact)) = self.facts.get(key) else { return };
+        let oldest = self.kind_of(fact).and_then(|(kind, most)| self.bounded[kind].insert(fact, *turn, most));
+        match oldest {
+            // It lasts for as long as its alert, and is counted again when that goes.
+            Some(key @ Key::Acknowledgement(print))
+                if matches!(self.value(&Key::Alert(print)), Some(Value::Alert { .. })) =>
+            {
+                let (turn, fact) = &self.facts[&key];
+                self.bounded[ACKNOWLEDGEMENTS].remove(fact, *turn);
+            }
+            Some(key) => {
+                self.remove(&key);
+                self.dropped_tasks.extend(if let Key::Task(id) = key { Some(id) } else { None });
+            }
+            None => {}
         }
     }
 
     pub(super) fn remove(&mut self, key: &Key) {
+        self.take_out(key);
+        if let &Key::Alert(print) = key {
+            self.bound(&Key::Acknowledgement(print));
+        }
+    }
+
+    fn take_out(&mut self, key: &Key) {
         self.unsaved.insert(key.clone());
         let Some((turn, fact)) = self.facts.remove(key) else { return };
         self.by_turn.remove(&(key.topic(), turn));
-        self.peers_of(&fact).into_iter().for_each(|(kind, _)| kind.remove(&fact, turn));
+        self.kind_of(&fact).into_iter().for_each(|(kind, _)| self.bounded[kind].remove(&fact, turn));
         self.unsaved_writers.insert(fact.writer);
         match self.writers.get_mut(&fact.writer) {
             Some(tally) if tally.facts > 1 => tally.facts -= 1,
@@ -271,17 +296,16 @@ impl Ledger {
         }
     }
 
-    /// The facts that share a bound with this one, and that bound. The fleet and its operators bound the rest.
-    fn peers_of(&mut self, fact: &Fact) -> Option<(&mut Bounded, usize)> {
-        let (kind, most) = match fact.value {
+    /// Which facts share a bound with this one, and that bound. The fleet and its operators bound the rest.
+    fn kind_of(&self, fact: &Fact) -> Option<(usize, usize)> {
+        Some(match fact.value {
             // The table of alerts says which go, well before this.
             Value::Alert { .. } => (0, 2 * MOST_ALERTS),
-            Value::Acknowledgement(_) => (1, 2 * MOST_ALERTS),
+            Value::Acknowledgement(_) => (ACKNOWLEDGEMENTS, 2 * MOST_ALERTS),
             Value::Task(_) => (TASKS, self.most_tasks.unwrap_or(MOST_TASKS)),
             Value::Removed => (3, MOST_REMOVALS),
             _ => return None,
-        };
-        Some((&mut self.bounded[kind], most))
+        })
     }
 }
 

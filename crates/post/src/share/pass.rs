@@ -3,6 +3,8 @@
 //! The asker takes over the answerer's claims only when a pass ends. Until then it may lack the fact that outranked, and
 //! so stands for, one of those that are claimed.
 
+use std::collections::BTreeSet;
+
 use embermesh_bundle::{Wire, wire_struct};
 
 use super::fact::{Fact, Key, Topic, Value, Writer};
@@ -61,11 +63,23 @@ fn place_in_pass(turn: u64, key: &Key) -> u64 {
 /// What an asker with these claims has still to get in this pass, in order.
 pub fn lacking<'a>(ledger: &'a Ledger, cursor: Cursor, claims: &Claims) -> Vec<(u64, &'a Fact)> {
     let new = ledger.since(cursor.topic, cursor.since);
-    let new = new.filter(|(_, fact)| claims.get(&fact.writer).is_none_or(|&claimed| claimed < fact.number));
+    let new = new.filter(|(_, fact)| is_unclaimed(fact, claims));
     let placed = new.map(|(turn, fact)| (place_in_pass(*turn, &fact.key), fact));
     let mut lacking: Vec<_> = placed.filter(|&(place, _)| place >= cursor.next).collect();
     lacking.sort_by_key(|&(place, _)| place);
     lacking
+}
+
+fn is_unclaimed(fact: &Fact, claims: &Claims) -> bool {
+    claims.get(&fact.writer).is_none_or(|&claimed| claimed < fact.number)
+}
+
+/// An alert that came before its acknowledgement would be paged. That comes again in its own place.
+pub fn add_acknowledgements(facts: &mut Vec<Fact>, ledger: &Ledger, claims: &Claims) {
+    let of_alerts = facts.iter().filter_map(|fact| if let Key::Alert(print) = fact.key { Some(print) } else { None });
+    let mut keys = BTreeSet::from_iter(of_alerts.map(Key::Acknowledgement));
+    facts.iter().for_each(|fact| _ = keys.remove(&fact.key));
+    facts.extend(keys.iter().filter_map(|key| ledger.get(key)).filter(|fact| is_unclaimed(fact, claims)).cloned());
 }
 
 impl Step {
