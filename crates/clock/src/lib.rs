@@ -48,6 +48,8 @@ const EARLIEST_DATE_MS: i64 = 1_735_689_600_000;
 const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(900);
 /// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
 const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
+/// A sure age is worth up to one part in this many of a lifetime, since a guessed one can put a message in doubt.
+const UNPLACED_PARTS: u64 = 8;
 const RUNNING_NOTED_APART_MS: u64 = 500;
 /// A node knows this many of its earlier runs by name, and so can time the bookings that they gave.
 const MOST_RUNS_NAMED: usize = 8;
@@ -418,7 +420,7 @@ impl Clock {
     fn go_on_without_a_date(&mut self) {
         if let Some((at, total_ms)) = self.timed_since.take().filter(|_| self.is_guessing()) {
             self.calendar.starts.give_up_to(at, self.calendar.is_attested);
-            self.calendar.starts.settle(total_ms, self.beyond_own(total_ms), Basis::Confirmed);
+            self.settle(at, total_ms, self.beyond_own(total_ms), Basis::Confirmed);
             (self.calendar.is_attested, self.news.ages) = (false, true);
             self.tell_and_save();
         }
@@ -593,6 +595,19 @@ impl Clock {
         stamp.age_at(self.steady_ms()).widened(off.proven_ms, off.most_ms, off.is_guessed)
     }
 
+    /// The age by which a message that is no task is delivered or held back.
+    ///
+    /// A board with no battery learns only the sum of its times off, part of which may have passed before the message was
+    /// accepted. If that part could cost the message much of its lifetime, it is left out, and the age is a guess.
+    pub fn age_since_accepted(&self, stamp: Stamp, lifetime_ms: u32) -> Age {
+        let (age, lifetime_ms) = (self.age(stamp), u64::from(lifetime_ms));
+        let unplaced_ms = if self.has_battery { 0 } else { self.time_off(stamp.at, self.steady_ms()).unplaced_ms };
+        if unplaced_ms > TOLERANCE_MS && (age.most >= lifetime_ms || unplaced_ms > lifetime_ms / UNPLACED_PARTS) {
+            return Age { most: age.most.saturating_sub(unplaced_ms).max(age.least), guessed: true, ..age };
+        }
+        age
+    }
+
     /// What the upper bound on an age can come down to, if this node's clock is put right.
     pub fn most_age_whatever_the_date(&self, stamp: Stamp) -> u64 {
         Age::with_slack(self.age(stamp).least, stamp.slack).most
@@ -706,7 +721,7 @@ impl Clock {
     }
 
     fn time_off(&self, from: u64, to: u64) -> TimeOff {
-        self.calendar.starts.time_off(from, to, &self.merged)
+        self.calendar.starts.time_off(from, to, &self.merged, self.has_battery)
     }
 
     fn read_stopwatch(&mut self, reading: Reading) -> bool {
@@ -732,7 +747,7 @@ impl Clock {
                 Some(_) => self.beyond_own(most_ms).min(most_ms - least_ms),
                 None => 0,
             };
-            self.calendar.starts.settle(own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
+            self.settle(earlier.at, own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
             self.news.time_report = true;
         } else if then.basis == Basis::Guessed && self.timed_since.is_none_or(|(at, _)| earlier.at < at) {
             self.timed_since = Some((earlier.at, most_ms));
@@ -852,10 +867,18 @@ impl Clock {
         let total_ms = total_ms.unwrap_or(self.total_ms());
         let beyond_date_ms =
             self.settled(dated_ms).map(|ms| total_ms.saturating_sub(ms)).filter(|&ms| ms > TOLERANCE_MS);
-        self.calendar.starts.settle(total_ms, self.beyond_own(total_ms).max(beyond_date_ms.unwrap_or(0)), basis);
+        self.settle(0, total_ms, self.beyond_own(total_ms).max(beyond_date_ms.unwrap_or(0)), basis);
         self.date_at(dated_ms);
         self.tell_and_save();
         self.news.ages = true;
+    }
+
+    /// The total is known to be right at steady time `since`.
+    fn settle(&mut self, since: u64, total_ms: u64, disputed_ms: u64, basis: Basis) {
+        if !self.has_battery {
+            self.calendar.starts.allow_for_missed(since, total_ms);
+        }
+        self.calendar.starts.settle(total_ms, disputed_ms, basis);
     }
 
     /// Moves the date, and leaves all ages as they are.

@@ -66,6 +66,8 @@ pub(super) struct TimeOff {
     /// No clock that has been heard says less.
     pub likely_ms: u64,
     pub most_ms: u64,
+    /// So much of the most may have passed before the span began.
+    pub unplaced_ms: u64,
     pub is_guessed: bool,
 }
 
@@ -150,6 +152,16 @@ impl Starts {
         }
     }
 
+    /// The present total is about to be settled, by a clock that has run on. If this node's has stood still, what it missed may
+    /// lie before any of the starts that are still guessed after steady time `since`.
+    pub(super) fn allow_for_missed(&mut self, since: u64, total_ms: u64) {
+        let missed_ms = total_ms.saturating_sub(self.present().earliest_ms);
+        let guessed = self.later.iter_mut().filter(|start| start.at > since && start.basis == Basis::Guessed);
+        for start in guessed.filter(|_| missed_ms > TOLERANCE_MS) {
+            start.latest_ms = start.latest_ms.max(start.earliest_ms.saturating_add(missed_ms));
+        }
+    }
+
     /// Whether some time off has been given up as unknown.
     pub(super) fn has_unknown(&self) -> bool {
         self.later.iter().any(|start| matches!(start.basis, Basis::Unknown | Basis::Postponed))
@@ -188,7 +200,7 @@ impl Starts {
         gain_ms
     }
 
-    pub(super) fn time_off(&self, from: u64, to: u64, merged: &MergedStarts) -> TimeOff {
+    pub(super) fn time_off(&self, from: u64, to: u64, merged: &MergedStarts, has_battery: bool) -> TimeOff {
         if from >= to.min(self.present().at) {
             return TimeOff::default();
         }
@@ -197,7 +209,9 @@ impl Starts {
         // A total that lies above its start's was overturned when that was settled.
         let stands = |total: &&Total| first < last && total.earliest_ms <= from_latest_ms.saturating_add(TOLERANCE_MS);
         if let Some(total) = merged.holding(from).filter(stands) {
-            (from_earliest_ms, from_latest_ms) = (total.earliest_ms, total.latest_ms.min(from_latest_ms));
+            // It may have been set aside before anybody told what a clock with no battery had missed.
+            let latest_ms = if has_battery { total.latest_ms } else { UNBOUNDED };
+            (from_earliest_ms, from_latest_ms) = (total.earliest_ms, latest_ms.min(from_latest_ms));
         }
         let present_ms = self.present().latest_ms;
         let undisputed_ms = |last: usize| {
@@ -206,11 +220,13 @@ impl Starts {
         };
         // A proof may cover starts after its own, so it holds only for a span that ends in the present one.
         let proven_ms = if last == self.later.len() { proven_ms(&self.later[first..]) } else { 0 };
+        let most_ms = self.get(last).latest_ms.min(present_ms).saturating_sub(from_earliest_ms).max(proven_ms);
         TimeOff {
             proven_ms,
             agreed_ms: undisputed_ms(self.settled_up_to(last).max(first)).max(proven_ms),
             likely_ms: undisputed_ms(last).max(proven_ms),
-            most_ms: self.get(last).latest_ms.min(present_ms).saturating_sub(from_earliest_ms).max(proven_ms),
+            most_ms,
+            unplaced_ms: from_latest_ms.saturating_sub(from_earliest_ms).min(most_ms - proven_ms),
             is_guessed: self.later[first..last].iter().any(|start| start.basis != Basis::Confirmed),
         }
     }
@@ -236,7 +252,9 @@ impl Starts {
             let age_ms = (now.saturating_sub(merged.at)).saturating_add(present_ms.saturating_sub(merged.earliest_ms));
             let width_ms = merged.latest_ms.min(present_ms).saturating_sub(kept.earliest_ms);
             let is_precious = precious.range(kept.at..self.later[index + 1].at).next().is_some();
-            (is_precious, (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1))
+            // What is learnt of the guessed starts must reach all that was stamped in them.
+            let hides_a_guess = kept.basis != Basis::Guessed && merged.basis == Basis::Guessed;
+            (hides_a_guess, is_precious, (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1))
         };
         let index = (0..self.later.len() - 1).min_by_key(blur)?;
         if self.later[..=index].iter().any(Start::is_postponed) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use embermesh_bundle::{Class, Port, Seq};
-use embermesh_clock::{Clock, Stamp};
+use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_store::RecordId;
 use embermesh_wire::piece::Retried;
 
@@ -59,7 +59,15 @@ impl Held {
     pub fn is_in_time(&self, class: Class, clock: &Clock) -> bool {
         // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
         let may_be_stale = class == Class::Task && clock.may_undercount(self.stamp);
-        class == Class::Control || (!may_be_stale && clock.age(self.stamp).most < self.lifetime_ms.into())
+        class == Class::Control || (!may_be_stale && self.age(class, clock).most < self.lifetime_ms.into())
+    }
+
+    /// The age that it is judged by, here and wherever it goes.
+    pub fn age(&self, class: Class, clock: &Clock) -> Age {
+        match class {
+            Class::Task | Class::Control => clock.age(self.stamp),
+            Class::Alert | Class::Reading | Class::Bulk => clock.age_since_accepted(self.stamp, self.lifetime_ms),
+        }
     }
 
     /// Whether a task can neither be served nor, for all that this node has seen, be ended.

@@ -45,7 +45,7 @@ impl Courier<'_> {
         let (mut writer, mut unreadable, mut withheld) = (RunWriter::default(), Ranges::default(), Ranges::default());
         for seq in pieces.iter().flatten() {
             let held = *flow.get(seq)?;
-            let mut age = self.common.clock.age(held.stamp);
+            let mut age = held.age(id.class, &self.common.clock);
             if id.class == Class::Task && self.common.clock.is_sole_judge_of(held.stamp) {
                 // It may be stale whatever the guess, so this copy must not run.
                 age.most = age.most.max(held.lifetime_ms.into());

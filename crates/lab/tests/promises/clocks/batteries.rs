@@ -1,6 +1,6 @@
 //! A clock with no battery stands still while its board is off, so it vouches for no time off.
 
-use embermesh_api::Outcome::{Delivered, Expired};
+use embermesh_api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
 
 use crate::*;
@@ -163,4 +163,44 @@ fn a_task_that_nobody_can_time_is_not_offered_again_and_again() {
     assert_eq!(mesh.delivered(2), []);
     let times = mesh.status(1).counters.pieces_sent;
     assert!(times < 10, "it was sent {times} times in an hour");
+}
+
+/// Node 3 is off for a night, takes an alert from node 2 or its own application, and reboots `reboots` times.
+#[test]
+fn a_night_off_does_not_count_against_an_alert_that_came_after_it() {
+    for (source, reboots, teller) in [(3, 1, 1), (3, 50, 1), (2, 1, 1), (3, 1, 2)] {
+        let mut mesh = fleet(&[2, 3]);
+        let stale = mesh.reading(3, 1, HOUR_S);
+        [2, 3].into_iter().filter(|&node| node == 3 || node == source).for_each(|node| mesh.act(node, [Kill]));
+        mesh.run_for(10.0 * HOUR_S);
+        for node in [2, 3].into_iter().filter(|&node| node == 3 || node == source) {
+            mesh.act(node, [SetClock { offset_s: -10.0 * HOUR_S }, Start]);
+        }
+        let alert = mesh.send(source, 1, Class::Alert, &READING, HOUR_S).unwrap();
+        if source == 2 {
+            mesh.meet(2, 3, 40.0);
+            mesh.act(2, [Kill]);
+        }
+        for _ in 0..reboots {
+            mesh.act(3, POWER_CUT);
+            mesh.run_for(1.0);
+        }
+        mesh.meet(3, teller, 40.0);
+        mesh.meet(3, 1, 40.0);
+        assert!(mesh.delivered(1).contains(&alert), "{source} {reboots} {teller}");
+        assert!(source == 2 || !mesh.outcomes(alert).contains(&Overdue));
+        assert!(source == 2 || !mesh.delivered(1).contains(&stale));
+    }
+}
+
+#[test]
+fn a_task_still_waits_if_that_night_may_have_come_after_it() {
+    let mut mesh = fleet(&[1]);
+    mesh.act(1, POWER_CUT);
+    let stale = mesh.task(1, 2, HOUR_S);
+    mesh.act(1, [Kill]);
+    mesh.run_for(10.0 * HOUR_S);
+    mesh.act(1, [SetClock { offset_s: -10.0 * HOUR_S }, Start]);
+    mesh.meet(1, 2, 300.0);
+    assert!(!mesh.delivered(2).contains(&stale));
 }
