@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::history::Story;
 use super::topology::{HOPELESS_LOSS, OVERHEAD_BYTES, joined, sending_s, working_spans};
-use super::{Case, Findings, Promise, SLACK_S};
+use super::{Case, Findings, LoneCancellation, Promise, SLACK_S};
 use crate::Script;
 
 /// Given a neighbour with room, a message is on two disks within this, plus the time to send it.
@@ -34,6 +34,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
         // While it runs, the simulator cannot always tell which message was delivered. The record can.
         if story.life.delivered_s.min(story.life.receipt_s) > at_s && losses.was_owed(&story, at_s) {
             findings.add(Promise::Kept, "owed by no synced disk", || format!("at {at_s:.3} s, {}", story.describe()));
+        }
+    }
+    // Under a duty cycle, a cancellation waits for airtime as any message does.
+    let has_airtime = case.script.workload.radios.iter().all(|radio| radio.duty_cycle >= 1.0);
+    for lone in case.inside.lone_cancellations.iter().filter(|_| has_airtime && case.inside.looks_apart_s == 0.0) {
+        if let Some(until_s) = losses.cancellation_exposed_too_long_s(lone) {
+            let example = || format!("from {:.3} to {until_s:.3} s, {}", lone.from_s, case.story(lone.msg).describe());
+            findings.add(Promise::Kept, "second copy of a cancellation late", example);
         }
     }
     if case.inside.demands_second_disks && case.inside.looks_apart_s == 0.0 {
@@ -74,6 +82,17 @@ impl Losses<'_> {
         let until_s = ends.into_iter().fold(copied_s, f64::min);
         let is_late = until_s > life.accepted_s + SECOND_COPY_S
             && life.accepted_s <= self.last_chance_s((until_s, story.sent.from), story.sent.bytes);
+        is_late.then_some(until_s)
+    }
+
+    /// The same for a cancellation, which matters for as long as its message could still be delivered.
+    fn cancellation_exposed_too_long_s(&mut self, lone: &LoneCancellation) -> Option<f64> {
+        let (case, story @ Story { life, sent, .. }) = (self.case, self.case.story(lone.msg));
+        let losses = case.troubles.disk_losses.iter().filter(|&&(at_s, node)| node == sent.from && at_s >= lone.from_s);
+        let ends = [life.delivered_s, life.skipped_s, life.offered_s + sent.lifetime_s - SLACK_S, lone.until_s];
+        let until_s = losses.map(|loss| loss.0).chain(ends).fold(case.script.workload.duration_s, f64::min);
+        let is_late = until_s > lone.from_s + SECOND_COPY_S
+            && lone.from_s <= self.last_chance_s((until_s, story.sent.from), OVERHEAD_BYTES);
         is_late.then_some(until_s)
     }
 

@@ -120,6 +120,7 @@ pub struct Inside {
     pub copied_s: rustc_hash::FxHashMap<Msg, f64>,
     /// Whether each of those had to be in time.
     pub demands_second_disks: bool,
+    pub lone_cancellations: Vec<LoneCancellation>,
     /// Until then a source may lack an announcement, and so refuse a message. It is 0 unless keys change.
     pub keys_known_s: f64,
     /// The fleet has none, so a source that has no roster must ask for a device's key.
@@ -149,6 +150,14 @@ pub struct Sighting {
     pub t_s: f64,
     pub holder: NodeId,
     pub msg: Msg,
+}
+
+/// The time for which a confirmed cancellation was on no disk but its source's.
+#[derive(Clone, Copy, Debug)]
+pub struct LoneCancellation {
+    pub msg: Msg,
+    pub from_s: f64,
+    pub until_s: f64,
 }
 
 /// Everything that the checks look at.

@@ -2,16 +2,19 @@
 //!
 //! In a small run it looks after every commit, fault and acceptance. In a large one it makes a few dozen rounds.
 
+use std::collections::BTreeMap;
 use std::convert::identity;
 use std::ops::Range;
 use std::sync::Arc;
 
 use embermesh_api::status::Holding;
+use embermesh_api::{Reply, RequestId};
 use embermesh_bundle::{Class, FlowId, MessageId, PIECE_BYTES, Ranges, Seq};
 use embermesh_node::{Node, ObjectsOnDisk, OnDisk, Tuning};
 use rustc_hash::FxHashMap;
 
 use super::Stuck;
+use super::cancellations::Cancellations;
 use super::host::{Host, look_into};
 use crate::check::{Inside, Promise, Sighting};
 use crate::{EventKind, Log, Msg, Script};
@@ -43,6 +46,7 @@ pub struct Inspector {
     /// By message: nobody owes it any more, or its loss has been noted already.
     closed: Vec<bool>,
     events_read: usize,
+    pub cancellations: Cancellations,
     inside: Inside,
 }
 
@@ -64,6 +68,7 @@ impl Inspector {
             synced: vec![OnDisk::default(); workload.nodes.len()],
             closed: vec![false; script.message_count()],
             events_read: 0,
+            cancellations: Cancellations::default(),
             inside: Inside { looks_apart_s: if every_step { 0.0 } else { round_gap_s }, ..Inside::default() },
         }
     }
@@ -145,7 +150,11 @@ impl Inspector {
     }
 
     pub fn finish(self) -> Inside {
-        self.inside
+        Inside { lone_cancellations: self.cancellations.finish(), ..self.inside }
+    }
+
+    pub fn look_for_cancellations(&mut self, t_s: f64, hosts: &[Host], replies: &BTreeMap<RequestId, Option<Reply>>) {
+        self.cancellations.look(t_s, replies, hosts.iter().map(|host| host.id).zip(&self.synced));
     }
 
     fn find_custodians(&mut self, t_s: f64, log: &Log) {

@@ -3,6 +3,7 @@
 //! [`Mesh`] plays a workload. [`Harness`] scripts a few nodes directly, for tests.
 
 mod board;
+mod cancellations;
 mod crew;
 mod datagrams;
 mod digest;

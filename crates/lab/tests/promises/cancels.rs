@@ -51,6 +51,57 @@ fn a_mirror_delivers_nothing_that_a_source_cancelled_before_it_burnt() {
     }
 }
 
+/// Node 1 has `count` tasks for node 2, which node 3 mirrors. A cancellation waits already, so no usual question is due.
+fn with_mirrored_tasks(mut mesh: Harness, count: usize) -> (Harness, Vec<MessageId>) {
+    mesh.connect(1, 3);
+    let first = mesh.task(1, 2, DAY_S);
+    let tasks = Vec::from_iter((0..count).map(|_| mesh.task(1, 2, DAY_S)));
+    mesh.call(1, Request::Cancel(first));
+    mesh.run_for(40.0);
+    assert_eq!(mesh.status(1).on_one_disk, 0);
+    (mesh, tasks)
+}
+
+fn assert_cancellations_outlive_their_issuer(mut mesh: Harness, tasks: &[MessageId]) {
+    assert!(mesh.status(1).on_one_disk > 0);
+    mesh.run_for(30.0);
+    assert_eq!(mesh.status(1).on_one_disk, 0);
+    mesh.act(1, [Kill]);
+    mesh.meet(2, 3, 120.0);
+    assert!(tasks.iter().all(|&id| mesh.was_skipped(id)), "{} ran", mesh.delivered(2).len());
+}
+
+#[test]
+fn a_cancellation_at_an_issuer_that_has_rebooted_alone_gets_its_second_copy() {
+    let (mut mesh, tasks) = with_mirrored_tasks(Harness::new(&[Post, Sensor, Sensor]), 1);
+    mesh.cut(1, 3);
+    mesh.act(1, POWER_CUT);
+    mesh.call(1, Request::Cancel(tasks[0]));
+    mesh.run_for(100.0);
+    mesh.connect(1, 3);
+    assert_cancellations_outlive_their_issuer(mesh, &tasks);
+}
+
+#[test]
+fn so_do_those_that_were_being_gathered_at_a_crash() {
+    let (mut mesh, tasks) = with_mirrored_tasks(Harness::new(&[Post, Sensor, Sensor]), 150);
+    tasks.iter().for_each(|&id| _ = mesh.call(1, Request::Cancel(id)));
+    mesh.act(1, [Kill, Start]);
+    assert_cancellations_outlive_their_issuer(mesh, &tasks);
+}
+
+#[test]
+fn so_do_those_at_an_issuer_that_is_full() {
+    let (mut mesh, tasks) = with_mirrored_tasks(with_small_stores(&[Post, Sensor, Sensor], &[1]), 30);
+    while mesh.send(1, 2, Class::Reading, &READING, DAY_S).is_ok() {}
+    (0..5).for_each(|_| _ = mesh.task(1, 2, DAY_S));
+    for &id in &tasks {
+        mesh.run_for(40.0);
+        mesh.call(1, Request::Cancel(id));
+    }
+    assert_cancellations_outlive_their_issuer(mesh, &tasks);
+}
+
 #[test]
 fn an_issuer_can_cancel_a_task_that_it_lost_with_its_disk() {
     for bytes in [20, 9000] {

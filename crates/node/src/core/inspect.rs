@@ -21,6 +21,11 @@ const REFUSAL_STANDS_FOR: Duration = Duration::from_secs(120);
 const BLOCKERS_SPELT_OUT: usize = 8;
 
 impl Core {
+    #[cfg(test)]
+    pub fn limit_memory(&mut self, bytes: u64) {
+        self.common.memory_bytes = bytes;
+    }
+
     pub fn holdings(&self) -> Vec<Holding> {
         let holding = |id: FlowId, flow: &Flow| Holding {
             flow: id,
@@ -39,7 +44,8 @@ impl Core {
     pub fn status(&self) -> Status {
         let (now, store) = (self.common.now(), self.common.vault.store());
         let mut owed: Vec<Backlog> = Class::ALL.iter().map(|&class| Backlog { class, messages: 0, bytes: 0 }).collect();
-        let (mut oldest_ms, mut on_one_disk, mut tasks_behind_a_gap, mut over_capacity) = (None, 0, 0, false);
+        let (mut oldest_ms, mut on_one_disk, mut tasks_behind_a_gap, mut over_capacity) =
+            (None, self.parts.outbox.untold_cancellations(), 0, false);
         for (_, task) in self.parts.inbox.stalled(&self.common.flows, &self.common.clock).values().flatten() {
             tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.common.clock));
         }
@@ -62,9 +68,16 @@ impl Core {
                 tasks_behind_a_gap += behind.count() as u64;
                 continue;
             }
-            if id.source == self.common.me && id.class != Class::Control && flow.port().is_none() {
-                on_one_disk +=
-                    messages_in(flow, &flow.on_one_disk().union(&self.objects.on_one_disk(flow, &self.common)));
+            if id.source == self.common.me && flow.port().is_none() {
+                let alone = flow.on_one_disk().union(&self.objects.on_one_disk(flow, &self.common));
+                on_one_disk += match id.class {
+                    // Only cancellations and results have mirrors. Some are written after their call has been answered.
+                    Class::Control => {
+                        flow.among(&alone.union(flow.embargoed())).filter(|it| it.is_first && it.mirrors > 0).count()
+                            as u64
+                    }
+                    _ => messages_in(flow, &alone),
+                };
             }
             if !pieces.is_empty() && flow.relay.seals_refused_at().is_some_and(|at| now - at < REFUSAL_STANDS_FOR) {
                 seals_refused_by.extend((id.source == self.common.me).then_some(id.destination));

@@ -13,6 +13,7 @@ use embermesh_vault::{
     PartNote, SharedNote, Shelf, StoredPiece, Vault, fingerprint,
 };
 use embermesh_wire::Purpose;
+use embermesh_wire::control::Control;
 use embermesh_wire::piece::NO_SHARE;
 
 use super::Core;
@@ -77,6 +78,8 @@ pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
 pub struct OnDisk {
     pub flows: Vec<Holding>,
     pub objects: ObjectsOnDisk,
+    /// What its control messages cancel.
+    pub cancelled: BTreeMap<FlowId, Ranges>,
 }
 
 pub fn holdings_on(store: &mut dyn Store) -> OnDisk {
@@ -85,7 +88,18 @@ pub fn holdings_on(store: &mut dyn Store) -> OnDisk {
         Holding { flow, owed: held.clone(), held, copies: Ranges::default() }
     };
     let DiskContents { pieces, objects, .. } = DiskContents::read(store);
-    OnDisk { flows: pieces.into_iter().map(holding).collect(), objects: ObjectsOnDisk::of(&objects) }
+    let mut cancelled: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+    for held in pieces.iter().filter(|(id, _)| id.class == Class::Control).flat_map(|(_, pieces)| pieces) {
+        let mut record = Vec::new();
+        if store.get(held.record, &mut record).is_ok()
+            && let Ok(stored) = StoredPiece::decode(&record)
+            && let Ok(Control::Close { flow, spans, .. }) = Control::read(stored.piece.body())
+        {
+            let early = spans.iter().filter(|span| span.ends_in_s > 0);
+            early.for_each(|span| cancelled.entry(flow).or_default().insert(span.pieces()));
+        }
+    }
+    OnDisk { flows: pieces.into_iter().map(holding).collect(), objects: ObjectsOnDisk::of(&objects), cancelled }
 }
 
 /// The pieces that a stopped node holds, and by its disk may have served.

@@ -32,7 +32,15 @@ impl Source<'_> {
 
     /// What may stay for as long as a message does stops where this node's readings do, and leaves room for alerts.
     pub(super) fn admit_lasting_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
-        let id = FlowId { destination, source: self.io.me, class: Class::Reading, epoch: self.io.epoch };
+        self.admit_control_like(Class::Reading, destination, bytes)
+    }
+
+    pub(super) fn admit_urgent_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
+        self.admit_control_like(Class::Task, destination, bytes)
+    }
+
+    fn admit_control_like(&mut self, class: Class, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
+        let id = FlowId { destination, source: self.io.me, class, epoch: self.io.epoch };
         self.admit_own(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
     }
 

@@ -161,6 +161,14 @@ impl Told {
         }
     }
 
+    /// Whether this node has ended the message itself, and has heard nothing of that from its destination.
+    pub fn awaits_a_first_answer(self) -> bool {
+        match self {
+            Self::Nothing | Self::Overdue | Self::Unknown | Self::Forgotten => true,
+            Self::Expired | Self::Hearsay | Self::InDoubt | Self::InDoubtEarly | Self::GivenUp => false,
+        }
+    }
+
     /// Whether `overdue` is still to be reported when the lifetime ends.
     pub fn is_owed_a_warning(self) -> bool {
         self.after(Happening::Warned) != Some(self)

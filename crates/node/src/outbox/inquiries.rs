@@ -24,7 +24,7 @@ pub struct Inquiry {
     pub is_outdated: bool,
     /// The question could not name all that is awaited.
     pub has_more: bool,
-    /// The cancelled messages that wait to share a control message.
+    /// The messages whose cancellations are [untold](super::cancellations).
     pub cancelled: Ranges,
 }
 

@@ -3,6 +3,7 @@
 mod accept;
 mod admission;
 mod cancel;
+mod cancellations;
 mod canvass;
 mod checkups;
 mod controls;
@@ -158,6 +159,11 @@ impl Outbox {
 
     pub fn awaited_in(&self, flow: FlowId) -> impl Iterator<Item = &Awaited> {
         self.fates.awaited_in(flow)
+    }
+
+    /// How many cancellations have yet to become a message.
+    pub fn untold_cancellations(&self) -> u64 {
+        self.inquiries.flows.values().map(|inquiry| inquiry.cancelled.count()).sum()
     }
 
     pub fn blocking_tasks(&self, me: NodeId) -> Vec<MessageId> {

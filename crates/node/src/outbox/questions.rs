@@ -3,25 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Backoff, FlowId, MAX_SEQ, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Backoff, FlowId, MAX_SEQ, MessageId, NodeId, Ranges};
 use embermesh_vault::NoRoom;
 use embermesh_wire::Tally;
 use embermesh_wire::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME, Trailing};
 use embermesh_wire::piece::Span;
 
 use super::Source;
+use super::cancellations::CANCELLATIONS_GATHER_FOR;
 use super::fate::{Awaited, Told};
 use super::inquiries::Inquiry;
 use crate::flow::flows_to;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
-/// Well within the time in which a cancellation is to have a second disk.
-const CANCELLATIONS_GATHER_FOR: Duration = Duration::from_secs(2);
 const TURN_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 /// A review reads all that is awaited in its flow.
 const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
-const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
+pub(super) const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(10, 640);
 /// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
 const MOST_QUESTIONS_OPEN: usize = 32;
 const MOST_OPEN_TO_EACH_POST: usize = 4;
@@ -38,32 +37,6 @@ struct QuestionsSent {
 }
 
 impl Source<'_> {
-    /// Asks about one message at once, so that its cancellation is a message too, however much else is awaited.
-    ///
-    /// One for each would soon take more room than what they cancel, so then they are gathered for a moment.
-    pub(super) fn inquire_about(&mut self, id: MessageId) {
-        if id.flow.is_for_any_post() || !self.room().has_few_controls_for(id.flow.destination) {
-            let due = self.io.now() + CANCELLATIONS_GATHER_FOR;
-            self.outbox.inquiries.gather_cancelled(id, due);
-            return;
-        }
-        self.outbox.inquiries.inquire_afresh(id.flow, self.io.now());
-        let lone = self.outbox.fates.awaited_from(id).next().filter(|one| one.id == id);
-        let Some(one) = lone.filter(|_| !self.io.clock.is_guessing_alone()) else {
-            return;
-        };
-        let spans = vec![self.outbox.span_of(id, one.pieces, one.stamp, one.retried, one.lifetime_ms, &self.io)];
-        if let Ok(question) = self.send_control(id.flow.destination, &self.question(id.flow, spans)) {
-            let has_folds = self.outbox.fates.folds.lowest(id.flow).is_some();
-            let (now, is_outdated) =
-                (self.io.now(), has_folds || self.outbox.fates.awaited_in(id.flow).nth(1).is_some());
-            let (question, repeat_at) = (Some(question), now + ASK_AGAIN_AFTER.first);
-            let inquiry = self.outbox.inquiries.flows.entry(id.flow).or_default();
-            (inquiry.question, inquiry.times_asked) = (question, 1);
-            (inquiry.repeat_at, inquiry.is_outdated) = (repeat_at, is_outdated);
-        }
-    }
-
     /// Asks each destination about what is awaited from it, one question at a time while it has a route.
     pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.io.now();
@@ -198,31 +171,6 @@ impl Source<'_> {
         Ok(())
     }
 
-    /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.
-    fn tell_cancelled(&mut self, id: FlowId) {
-        let Some(inquiry) = self.outbox.inquiries.flows.get_mut(&id).filter(|_| !self.io.clock.is_guessing_alone())
-        else {
-            return;
-        };
-        let mut left = std::mem::take(&mut inquiry.cancelled);
-        while let Some(first) = left.first() {
-            let cancelled = self.outbox.fates.awaited_from(MessageId { flow: id, seq: first });
-            let spans = self.spans_of(cancelled.filter(|one| left.contains(one.id.seq)).cloned());
-            let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
-            let close = self.question(id, spans);
-            let mut is_sent = false;
-            for to in self.io.keyring.destinations_of(id) {
-                let room = self.admit_lasting_control(to, close.to_bytes().len() as u64);
-                is_sent |= room.and_then(|()| self.send_control(to, &close)).is_ok();
-            }
-            if !is_sent {
-                self.outbox.inquiries.flows.entry(id).and_modify(|inquiry| inquiry.cancelled = left);
-                return;
-            }
-            left.remove(0..end);
-        }
-    }
-
     /// Writes up to `most` questions about what is not `answered`, and what those that are still here leave out.
     ///
     /// A carrier takes all that are ready, so with no route another is added once it is full or the last is old.
@@ -253,7 +201,7 @@ impl Source<'_> {
     }
 
     /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.
-    fn questions_about(&mut self, id: FlowId, to: NodeId) -> (Option<(Duration, MessageId)>, Ranges) {
+    pub(super) fn questions_about(&mut self, id: FlowId, to: NodeId) -> (Option<(Duration, MessageId)>, Ranges) {
         let (mut questions, mut covered) = (Vec::new(), Ranges::default());
         for (&question, gist) in self.outbox.underway.to(to, &mut self.io) {
             if let Some((_, pieces)) = gist.asks_about.as_ref().filter(|(flow, _)| *flow == id) {
@@ -286,7 +234,8 @@ impl Source<'_> {
         let cancelled = self.outbox.fates.awaited_in(id).filter(|one| one.told.is_owed_a_warning());
         let waits_ms = cancelled.map(|one| self.io.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
         let soonest = waits_ms.filter(|&ms| ms > 0).min().map_or(REVIEW_EVERY, Duration::from_millis);
-        soonest.clamp(REVIEW_AT_MOST_EVERY, REVIEW_EVERY)
+        let has_untold = self.outbox.inquiries.flows.get(&id).is_some_and(|inquiry| !inquiry.cancelled.is_empty());
+        soonest.clamp(REVIEW_AT_MOST_EVERY, if has_untold { CANCELLATIONS_GATHER_FOR } else { REVIEW_EVERY })
     }
 
     fn spans_to_ask(&self, id: FlowId, covered: &Ranges) -> Vec<Span> {
@@ -308,14 +257,14 @@ impl Source<'_> {
         self.spans_of(in_order)
     }
 
-    fn question(&self, flow: FlowId, spans: Vec<Span>) -> Control {
+    pub(super) fn question(&self, flow: FlowId, spans: Vec<Span>) -> Control {
         let errand_of = |span: &Span| self.outbox.fates.awaiting(MessageId { flow, seq: span.first })?.errand;
         let errands = Vec::from_iter((0..=u8::MAX).zip(&spans).filter_map(|(at, span)| Some((at, errand_of(span)?))));
         Control::Close { flow, spans, errands: Trailing(Some(errands).filter(|errands| !errands.is_empty())) }
     }
 
     /// As many of `messages` as one question can name.
-    fn spans_of(&self, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
+    pub(super) fn spans_of(&self, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
         for awaited in messages {
             let span = self.outbox.span_of(

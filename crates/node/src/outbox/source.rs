@@ -82,6 +82,7 @@ impl<'a> Source<'a> {
     pub fn finish_recovery(&mut self) {
         self.outbox.finish_recovery(&mut self.io);
         self.recover_uploaded();
+        self.recover_untold_cancellations();
         super::secrecy::resume_seeking_keys(self);
     }
 

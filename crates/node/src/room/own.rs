@@ -95,7 +95,6 @@ impl Room<'_> {
         let controls = self.flows.range(flows_to(destination));
         let own = controls.filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
         own.map(|(_, flow)| flow.bytes()).sum::<u64>() < self.share(PASSING_SHARE).min(FEW_CONTROLS_BYTES)
-            && self.fits(OWN, 0).is_ok()
     }
 
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,
