@@ -33,7 +33,7 @@ pub struct Group {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AwaitedFile {
     pub id: MessageId,
-    /// It has been delivered or has expired, so a member that lacks it need not wait.
+    /// It has been delivered or its lifetime is over, so a member that lacks it need not wait.
     pub has_ended: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_api::{AwaitedFile, Group, Outcome, Record, Reply, Request};
+use embermesh_api::{AwaitedFile, Group, Outcome, Read, Record, Reply, Request};
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_lab::faults::Action::{Erase, Kill, SetClock, Start, StartApplication, StopApplication};
@@ -179,12 +179,17 @@ fn its_issuer_is_told_if_its_file_is_in_doubt() {
 /// A ledger keeps only its last few stretches of deliveries, so it cannot say how an earlier file ended.
 #[test]
 fn many_later_files_do_not_change_whether_it_runs() {
-    for is_expired in [true, false] {
-        let mut mesh = mesh();
-        mesh.cut(1, 3);
+    for (is_expired, issuer) in [(true, Post), (false, Post), (false, Truck)] {
+        let mut workload = Harness::workload(&[Post, Sensor, Post]);
+        workload.nodes[0].role = issuer;
+        let mut mesh = Harness::of(workload, Default::default());
+        if issuer == Truck {
+            // That gives it the member's key.
+            mesh.meet(1, 2, 30.0);
+        }
         let send = |mesh: &mut Harness, lifetime_s| mesh.send(1, 2, Class::Bulk, b"file", lifetime_s).unwrap();
         let file = send(&mut mesh, if is_expired { 5.0 } else { DAY_S });
-        for lifetime_s in [5.0, DAY_S].repeat(8) {
+        for lifetime_s in [5.0, DAY_S].repeat(1000) {
             send(&mut mesh, lifetime_s);
         }
         mesh.run_for(10.0);
@@ -201,6 +206,54 @@ fn many_later_files_do_not_change_whether_it_runs() {
         };
         mesh.run_for(60.0);
         let outcome = if is_expired { Outcome::Expired } else { Outcome::Delivered };
-        assert_eq!(mesh.outcomes(results[0].clone().unwrap().id).pop(), Some(outcome));
+        assert_eq!(mesh.outcomes(results[0].clone().unwrap().id).pop(), Some(outcome), "{issuer:?}");
     }
+}
+
+#[test]
+fn the_tasks_behind_it_leave_room_for_its_file() {
+    for (count, bytes) in [(1500, 100), (5, 60_000)] {
+        let mut workload = Harness::workload(&[Post, Sensor]);
+        workload.nodes[1].storage_bytes = 1 << 20;
+        let mut mesh = Harness::of(workload, Default::default());
+        let file = mesh.send(1, 2, Class::Bulk, &vec![7; 580_000], DAY_S).unwrap();
+        let mut ids = vec![file, send_after(&mut mesh, file)];
+        ids.extend((0..count).map(|_| mesh.send(1, 2, Class::Task, &vec![7; bytes], DAY_S).unwrap()));
+        mesh.meet(1, 2, 90.0);
+        assert!(mesh.delivered(2) == ids, "{count}: {} came", mesh.delivered(2).len());
+    }
+}
+
+#[test]
+fn it_does_not_wait_for_a_file_that_has_ended_in_doubt() {
+    for issuer_forgets in [false, true] {
+        let mut mesh = mesh();
+        mesh.connect(1, 2);
+        mesh.run_for(30.0);
+        mesh.act(2, [StopApplication]);
+        let file = mesh.send(1, 2, Class::Bulk, b"file", 20.0).unwrap();
+        mesh.run_for(5.0);
+        mesh.call(2, Request::ReadInbox(Read { from: None, max_entries: 5, wait: Duration::from_secs(5) }));
+        mesh.run_for(30.0);
+        mesh.act(2, [StartApplication]);
+        mesh.run_for(60.0);
+        assert_eq!((mesh.outcomes(file).pop(), mesh.in_doubt(2)), (Some(Outcome::InDoubt), vec![]));
+        mesh.act(1, [Kill, Erase, Start].into_iter().filter(|_| issuer_forgets));
+        let (install, later) = (send_after(&mut mesh, file), mesh.task(1, 2, DAY_S));
+        mesh.run_for(60.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(install)), (vec![later], vec![Outcome::Expired]));
+    }
+}
+
+#[test]
+fn nor_for_one_that_is_overdue_at_an_issuer_that_then_burns() {
+    let mut mesh = mesh();
+    let file = send_file(&mut mesh, 60.0);
+    mesh.run_for(100.0);
+    assert_eq!(mesh.outcomes(file), [Outcome::Overdue]);
+    let (_, later) = (send_after(&mut mesh, file), mesh.task(1, 2, DAY_S));
+    mesh.run_for(40.0);
+    mesh.act(1, [Kill]);
+    mesh.meet(2, 3, 90.0);
+    assert_eq!(mesh.delivered(2), [later]);
 }

@@ -6,16 +6,18 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, PIECE_BYTES, Ranges, Wire};
 use embermesh_clock::Age;
 use embermesh_store::Full;
+use embermesh_wire::AfterFile;
 use embermesh_wire::piece::{Piece, Retried, Span, messages_of};
 
-use super::books::arrivals::{Arriving, Need, pieces_here};
+use super::books::arrivals::{Arriving, FileWait, Need, pieces_here};
 use super::border::Destination;
 use crate::flow::{Proof, every_epoch_of};
 use crate::room::{Arrival, Placement};
 
 /// What storing a piece adds to its head and its sealed body.
 const RECORD_BYTES: u64 = 64;
-/// The part of the store that one issuer's tasks may take as urgent while a doubt holds them up.
+/// The part of the store that one issuer's tasks may take as urgent while a doubt holds them up, and at all while they
+/// wait for a file.
 const STORE_FOR_HELD_UP_TASKS: u64 = 16;
 /// Its sender may be gone for good. If more comes after this, the rest must find room like a new message.
 const KEPT_WITHOUT_A_PIECE: Duration = Duration::from_secs(20);
@@ -38,7 +40,13 @@ impl Destination<'_> {
         // Nor does one whose lifetime is over need room.
         let awaited = awaited.filter(|span| u64::from(span.ends_in_s) * 1000 > age.least);
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
-        if pieces == 1 && largest_awaited == 0 && !is_doubtful && !is_behind_a_doubt {
+        let is_behind_a_file = piece.head.order.as_ref().is_some_and(|it| self.clerk.is_behind_a_file(id, &it.after));
+        if let Some(mark) = AfterFile::of(&piece.head).filter(|_| id.class == Class::Task) {
+            let left_ms = (u64::from(AfterFile::wait_s(&piece.head)) * 1000).saturating_sub(age.least);
+            let until = self.clerk.io.now() + Duration::from_millis(left_ms);
+            self.clerk.note_file_wait(key, FileWait { file: mark.file_id(id), until });
+        }
+        if pieces == 1 && largest_awaited == 0 && !is_doubtful && !is_behind_a_doubt && !is_behind_a_file {
             return Ok(());
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
@@ -48,8 +56,8 @@ impl Destination<'_> {
             + largest_awaited * (PIECE_BYTES as u64 + extra);
         // One issuer's tasks may stay for a month, and must not shut out another's. A few always fit, so that it is told.
         let here: u64 = self.clerk.io.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
-        let is_few =
-            id.class == Class::Task && here < self.clerk.io.vault.store().capacity_bytes() / STORE_FOR_HELD_UP_TASKS;
+        let few_bytes = self.clerk.io.vault.store().capacity_bytes() / STORE_FOR_HELD_UP_TASKS;
+        let is_few = id.class == Class::Task && here < few_bytes;
         let arrival = if (is_doubtful || is_behind_a_doubt) && !is_few {
             Arrival::InDoubt
         } else if id.class.is_urgent() {
@@ -61,7 +69,9 @@ impl Destination<'_> {
         // Later tasks wait for a doubt in any case.
         let may_shut_out = is_doubtful && !matches!(id.class, Class::Task | Class::Control);
         let most_starts = may_shut_out.then(|| (id, self.clerk.most_starts_in_doubt()));
-        let need = Need { arrival, bytes, is_in_turn, most_starts };
+        // Nothing here says how large that file is, so there must be room for the largest.
+        let most_bytes = is_behind_a_file.then_some((id, few_bytes));
+        let need = Need { arrival, bytes, is_in_turn, most_starts, most_bytes };
         self.clerk.books.arrivals.forget_refusal(id, message.clone());
         let placement = need.place(self.clerk.room()).inspect_err(|_| {
             self.clerk.books.arrivals.turn_away(id, message.clone(), need);

@@ -16,8 +16,7 @@ use super::holds::seconds;
 use super::identity::refill::Repeat;
 use super::identity::{IdSource, Identity};
 use super::object::{self, Keying, STUB_BYTES, Stub, is_spreadable, takers_of_stubs};
-use super::{Draft, Source};
-use crate::flow::Held;
+use super::{Draft, Fate, Source};
 use crate::keys::{MOST_KEY_BYTES, digest};
 use crate::objects::is_whole;
 
@@ -72,11 +71,16 @@ pub fn submit(source: &mut Source, request: RequestId, group: &Group, body: &[u8
 
 /// For how long a `file` may still reach its member. One that this disk has lost may be on its way for any time.
 pub(super) fn wait_s(source: &Source, AwaitedFile { id, has_ended }: AwaitedFile) -> u32 {
-    let left_ms = |held: &Held| u64::from(held.lifetime_ms).saturating_sub(source.io.clock.age(held.stamp).least);
-    match source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)) {
+    let left_s = |stamp, lifetime_ms: u32| {
+        seconds(u64::from(lifetime_ms).saturating_sub(source.io.clock.age(stamp).least) + SKIP_MARGIN_MS)
+    };
+    let held = source.io.flows.get(&id.flow).and_then(|flow| flow.get(id.seq));
+    match (held, source.outbox.fate(id, source.io.flows)) {
+        (_, Fate::Ended(_)) => 0,
+        (Some(held), _) => left_s(held.stamp, held.lifetime_ms),
         _ if has_ended => 0,
-        Some(held) => seconds(left_ms(held) + SKIP_MARGIN_MS),
-        None => MAX_LIFETIME.as_secs() as u32,
+        (None, Fate::Awaited(one)) => left_s(one.stamp, one.lifetime_ms),
+        (None, _) => MAX_LIFETIME.as_secs() as u32,
     }
 }
 
@@ -262,12 +266,16 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<
         |&to| source.io.keyring.check_device(to).and_then(|()| source.check_address(to, class, lens[&to])).err();
     blame(members.iter().zip(members.iter().map(check)))?;
     let longest = members.iter().map(|to| lens[to]).max().unwrap_or(0);
-    let limit_bytes = source.room().largest_message() / members.iter().filter(|to| lens[to] == longest).count() as u64;
+    let most_bytes = source.room().largest_message().min(source.room().largest_commit() / 10 * 9);
+    let limit_bytes = most_bytes / members.iter().filter(|to| lens[to] == longest).count() as u64;
     if longest > limit_bytes {
         return Err(Refusal::TooLarge { limit_bytes });
     }
     let flow = FlowId { destination, source: source.io.me, class, epoch: source.io.epoch };
     let bytes = members.iter().map(|to| stored_bytes(lens[to], 0) + SUMMARY_LINE_BYTES).sum();
+    if !source.room().fits_in_one_commit(bytes) {
+        return Err(Refusal::MemoryFull);
+    }
     source.admit_own(flow, bytes).map_err(|full| source.room().refusal_for(full, bytes))
 }
 

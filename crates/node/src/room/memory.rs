@@ -16,11 +16,31 @@ const REPORT_BYTES: u64 = 128;
 const KEY_BYTES: u64 = 80;
 /// With its numbering, its exchanges with neighbours and the search for its destination.
 const FLOW_BYTES: u64 = 2048;
+/// A commit's bytes wait in a buffer that doubles as it grows, and are then laid out in another.
+const COPIES_IN_A_COMMIT: u64 = 4;
+/// The budget leaves out the memory for a commit of this size.
+const USUAL_COMMIT_BYTES: u64 = 4 << 20;
 
 impl Room<'_> {
     /// Whether pieces of `bytes` more keep within `level` percent of the budget.
     pub(super) fn fits_in_memory(&self, level: u64, bytes: u64) -> bool {
-        let (records, most_bytes) = (self.vault.store().records(), self.memory_bytes / 100 * level);
+        self.has_within(self.memory_bytes / 100 * level, bytes)
+    }
+
+    /// The most that one commit can hold while the node has nothing else.
+    pub fn largest_commit(&self) -> u64 {
+        self.memory_bytes / 100 * super::OWN / COPIES_IN_A_COMMIT + USUAL_COMMIT_BYTES
+    }
+
+    /// Whether there is the memory to write `bytes` more in the next commit.
+    pub fn fits_in_one_commit(&self, bytes: u64) -> bool {
+        let unusual_bytes = (self.vault.store().uncommitted_bytes() + bytes).saturating_sub(USUAL_COMMIT_BYTES);
+        let left_bytes = self.memory_bytes.checked_sub(unusual_bytes * COPIES_IN_A_COMMIT);
+        unusual_bytes == 0 || left_bytes.is_some_and(|left_bytes| self.has_within(left_bytes, bytes))
+    }
+
+    fn has_within(&self, most_bytes: u64, bytes: u64) -> bool {
+        let records = self.vault.store().records();
         let used_bytes = (records + bytes / PIECE_BYTES as u64) * RECORD_BYTES
             + self.outbox.reports().unread() * REPORT_BYTES
             + self.outbox.keys().count() * KEY_BYTES

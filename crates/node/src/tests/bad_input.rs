@@ -212,3 +212,20 @@ fn outcomes_too_long_to_pass_on_are_refused() {
     mesh.run_for(30);
     assert_eq!((mesh.status(1).counters.rejected, mesh.neighbours(1)), (1, vec![2]));
 }
+
+#[test]
+fn a_task_for_more_members_than_one_commit_has_the_memory_for_is_refused() {
+    use embermesh_api::{Group, Refusal, Reply, Request};
+    use embermesh_bundle::Role::{Post, Sensor};
+    let roles = Vec::from_iter([Post].into_iter().chain([Sensor; 200]));
+    let mut mesh = Mesh::with_caps(&roles, &[], &[(1, 1 << 30)]);
+    mesh.core(1).limit_memory(20 << 20);
+    let mut order = |len| {
+        let group = Group::new((2..202).map(NodeId), Class::Task, std::time::Duration::from_secs(3600));
+        mesh.call(1, Request::SubmitGroup { group, body: vec![7; len] })
+    };
+    let Reply::Refused(Refusal::TooLarge { limit_bytes }) = order(60_000) else { panic!("it is not refused") };
+    assert!(matches!(order(limit_bytes as usize), Reply::Submitted(results) if results.iter().all(Result::is_ok)));
+    let refusal = (0..20).map(|_| order(limit_bytes as usize)).find(|reply| matches!(reply, Reply::Refused(_)));
+    assert!(matches!(refusal, Some(Reply::Refused(Refusal::MemoryFull))), "{refusal:?}");
+}

@@ -143,8 +143,8 @@ impl<D: Desk> Attempt<'_, D> {
 
     fn files_for<'m>(&self, members: impl IntoIterator<Item = &'m NodeId>) -> ByMember<AwaitedFile> {
         let Some(file) = &self.contents.after else { return ByMember::new() };
-        self.desk.with(|picture, _| {
-            members.into_iter().map(|&to| (to, picture.groups.awaited_file(file, to, &picture.tasks))).collect()
+        self.desk.with(|picture, now| {
+            members.into_iter().map(|&to| (to, picture.groups.awaited_file(file, to, &picture.tasks, now))).collect()
         })
     }
 

@@ -146,11 +146,18 @@ impl Groups {
     }
 
     /// The same file as a message, or why the member has not been sent it.
-    pub fn awaited_file(&self, key: &String, member: NodeId, tasks: &Tasks) -> Result<AwaitedFile, Refusal> {
+    pub fn awaited_file(
+        &self,
+        key: &String,
+        member: NodeId,
+        tasks: &Tasks,
+        now: Moment,
+    ) -> Result<AwaitedFile, Refusal> {
         let answer = self.orders.get(key).and_then(|file| file.members.get(&member)?.clone());
         let id = answer.unwrap_or(Err(Refusal::FileNotSent))?;
         let state = tasks.state(&id);
-        Ok(AwaitedFile { id, has_ended: state.has_it() || state == TaskState::Expired })
+        let is_over = self.orders.get(key).and_then(|file| file.ends).is_some_and(|ends| ends <= now);
+        Ok(AwaitedFile { id, has_ended: is_over || state.has_it() || state == TaskState::Expired })
     }
 
     /// The state of each member of `order`. A task is shown as held while its file is still to come.

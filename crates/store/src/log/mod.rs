@@ -286,6 +286,10 @@ impl Store for LogStore {
         self.free_under_cap().min(self.free_on_disk(self.look_at_disk()))
     }
 
+    fn uncommitted_bytes(&self) -> u64 {
+        self.pending.bytes.len() as u64
+    }
+
     fn records(&self) -> u64 {
         self.index.live() as u64
     }

@@ -42,6 +42,15 @@ pub struct Need {
     pub is_in_turn: bool,
     /// Its flow, and how many of its source's starts may have pieces here.
     pub most_starts: Option<(FlowId, usize)>,
+    /// Its flow, and how much its source's starts may have here with it.
+    pub most_bytes: Option<(FlowId, u64)>,
+}
+
+/// The file that a task waits for, and until when that may come.
+#[derive(Clone, Copy, Debug)]
+pub struct FileWait {
+    pub file: MessageId,
+    pub until: Instant,
 }
 
 impl Need {
@@ -49,6 +58,12 @@ impl Need {
         if let Some((id, most)) = self.most_starts {
             let starts = room.flows.range(every_epoch_of(id)).filter(|(_, flow)| !flow.held().is_empty());
             if room.flows.get(&id).is_none_or(|flow| flow.held().is_empty()) && starts.take(most).count() == most {
+                return Err(Full::Cap);
+            }
+        }
+        if let Some((id, most)) = self.most_bytes {
+            let here: u64 = room.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
+            if here > 0 && here + self.bytes > most {
                 return Err(Full::Cap);
             }
         }
@@ -65,6 +80,8 @@ pub fn pieces_here(flows: &Flows, id: MessageId, pieces: u64) -> u64 {
 #[derive(Debug, Default)]
 pub struct Arrivals {
     pub arriving: BTreeMap<MessageId, Arriving>,
+    /// By task, whether that is here or has been turned away.
+    pub file_waits: BTreeMap<MessageId, FileWait>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
 }
 

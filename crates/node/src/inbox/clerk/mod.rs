@@ -88,8 +88,10 @@ impl<'a> Clerk<'a> {
         ledger.save(id, touched, permit, vault);
         let tally = ledger.tally.clone();
         let flow = self.io.flows.open(id);
-        if id.class == Class::Bulk && flow.port().is_none() && self.io.keyring.is_post(id.source) {
-            self.books.handed_files.add(id, &tally.delivered, self.io.vault);
+        // Only a post has the roster, and so can tell who is no issuer.
+        let is_no_issuer = || self.io.keyring.certificate_to_tell(id.source).is_some_and(|source| !source.issuer);
+        if id.class == Class::Bulk && flow.port().is_none() && !is_no_issuer() {
+            self.books.handed_files.add(id, &tally.delivered, self.io.keyring, self.io.vault);
         }
         flow.discard(&closed, Proof::Ledger(&tally), self.io.vault);
         // Kept, they would pass for doubts that can still be settled, and their `skipped` entries would not be served.

@@ -5,10 +5,12 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, MessageId};
 use embermesh_clock::Stamp;
 use embermesh_wire::AfterFile;
+use embermesh_wire::piece::{Span, messages_of};
 
 use super::Turn;
 use super::precedence::Candidate;
 use crate::flow::Held;
+use crate::inbox::books::arrivals::FileWait;
 use crate::inbox::clerk::Clerk;
 
 /// Whether the application is known to have been handed `file`. One that is forgotten may have expired, and so does not count.
@@ -27,12 +29,42 @@ pub(super) fn wait_for_file(clerk: &mut Clerk, id: FlowId, task: &Held, claim: &
     } else if ledger.is_some_and(|ledger| ledger.queued.contains(file.seq) && !ledger.tally.is_closed(file.seq)) {
         return Some(Turn::Waits(None));
     }
-    let has_ended = ledger.is_some_and(|ledger| ledger.tally.is_closed(file.seq));
+    // A doubt about a file that is not here cannot be settled.
+    let is_here = clerk.io.flows.get(&file.flow).is_some_and(|flow| flow.held().contains(file.seq));
+    let has_ended = ledger.is_some_and(|ledger| {
+        ledger.tally.is_closed(file.seq) || (ledger.tally.in_doubt.contains(file.seq) && !is_here)
+    });
     if has_ended || claim.file_wait_s == 0 {
         return None;
     }
     let left_ms = (u64::from(claim.file_wait_s) * 1000).saturating_sub(clerk.io.proven_age_ms(id.class, task));
-    (left_ms > 0).then(|| Turn::Waits(Some(clerk.io.now() + Duration::from_millis(left_ms))))
+    let until = clerk.io.now() + Duration::from_millis(left_ms);
+    clerk.note_file_wait(MessageId { flow: id, seq: task.seq }, FileWait { file, until });
+    (left_ms > 0).then_some(Turn::Waits(Some(until)))
+}
+
+impl Clerk<'_> {
+    /// Only a flow's first wait is kept. Whatever stands behind a later one stands behind that too.
+    pub fn note_file_wait(&mut self, task: MessageId, wait: FileWait) {
+        let mut waits = std::mem::take(&mut self.books.arrivals.file_waits);
+        if !waits.range(messages_of(task.flow)).any(|(&other, its)| other < task && goes_on(self, other, its)) {
+            waits.retain(|&other, its| other.flow != task.flow && goes_on(self, other, its));
+            waits.insert(task, wait);
+        }
+        self.books.arrivals.file_waits = waits;
+    }
+
+    /// Whether a task of the flow `id` lists one whose file has yet to come.
+    pub fn is_behind_a_file(&self, id: FlowId, after: &[Span]) -> bool {
+        let is_listed =
+            |task: &MessageId| after.iter().any(|it| it.flow(id) == task.flow && it.pieces().contains(&task.seq));
+        self.books.arrivals.file_waits.iter().any(|(task, wait)| is_listed(task) && goes_on(self, *task, wait))
+    }
+}
+
+fn goes_on(clerk: &Clerk, task: MessageId, wait: &FileWait) -> bool {
+    let is_placed = |id: MessageId| clerk.books.ledgers.get(&id.flow).is_some_and(|it| it.placed().contains(id.seq));
+    clerk.io.now() < wait.until && !is_placed(task) && !is_placed(wait.file) && !has_had(clerk, wait.file)
 }
 
 /// Such a file comes only if someone settles it.

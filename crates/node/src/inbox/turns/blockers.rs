@@ -187,7 +187,8 @@ impl Blockers {
         }
         for (id, task) in waiting.iter().take(MOST_LOOKED_AT) {
             let Some(claim) = Candidate::read(clerk.io.vault, *id, task) else { continue };
-            let is_last = waiting.iter().all(|(flow, other)| flow == id && other.seq <= task.seq);
+            let is_last = waiting.iter().all(|(flow, other)| flow == id && other.seq <= task.seq)
+                && self.shut_out(clerk, id.source).is_none();
             let is_worth_naming = !is_last || is_its_file_in_doubt(clerk, *id, &claim);
             if claim.leave(clerk) == Leave::AwaitsIssuer
                 || (is_worth_naming && wait_for_file(clerk, *id, task, &claim).is_some())
