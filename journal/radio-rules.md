@@ -29,6 +29,7 @@ Settings and scenarios both call it, so a simulated radio cannot drift from the 
 | rule | read in | not checked |
 | --- | --- | --- |
 | 47 CFR 15.247: 500 kHz, 1 W, less above 6 dBi, 8 dBm in 3 kHz | The opening of the 2005 edition at edocket.access.gpo.gov, and (a)(2), (b)(3), (b)(4) and (e) as several unrelated projects quote them from the eCFR of 2026. | The margin of 250 kHz at each edge is our own. One of those projects cites 635 kHz as the measured width of LoRa at 500 kHz. |
+| the same: what 8 dBm in 3 kHz means for LoRa at 500 kHz | Semtech's support, in thread 778 of its developers' forum: 25 to 27 dBm, by the spreading factor. We take 26. We first took the spectrum to be flat, which gave 30. | Semtech's note AN1200.62. That gain above 6 dBi lowers this limit too is (e)'s reference to (b), from memory. Australia's density is still counted as if LoRa were flat, which may be 4 dB too kind at 125 kHz. |
 | Decision 2006/771/EC: 868.0–868.6, 868.7–869.2 and 869.4–869.65 MHz | Spain's note UN-39, which carries it out. | The Decision's own table, of which only the opening could be read. 25 mW is taken as 14 dBm, and 500 mW as 27. |
 | the same: 865–868 MHz at 1% | Issue 401 of arduino-lmic, which cites EN 300 220. | Its power of 25 mW is from memory. |
 | Australia's LIPD class licence: 915–928 MHz, 1 W radiated, 25 mW in 3 kHz, any width | Issue 237 of LoRaMac-node, which cites the amendment F2016L00636, and issue 43 of basicstation. | The licence's own schedule, and any change since 2016. For FSK we take the power to be even over a band as wide as the bit rate. |

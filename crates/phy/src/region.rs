@@ -56,6 +56,8 @@ pub struct Allowance {
     pub most_duty_cycle: f64,
     /// At the antenna's socket.
     pub most_power_dbm: i8,
+    /// The same, if all of the antenna's gain may be an amplifier's.
+    most_unsure_dbm: i8,
 }
 
 impl Allowance {
@@ -70,15 +72,28 @@ impl Allowance {
         }
     }
 
-    pub fn check_power(self, dbm: i8) -> Result<(), String> {
-        let Self { rule, most_power_dbm: most, .. } = self;
+    /// `amplifier_db` lies between the radio and the socket. If it is not known, the antenna's gain may include it.
+    pub fn check_power(self, dbm: i8, amplifier_db: Option<f64>) -> Result<(), String> {
+        let Self { rule, most_power_dbm, most_unsure_dbm, .. } = self;
+        let most = rounded_down(f64::from(most_power_dbm) - amplifier_db.unwrap_or(0.0));
+        if amplifier_db.is_none() && most_unsure_dbm < most && most_unsure_dbm < dbm {
+            return Err(format!(
+                "{rule} limits the power at the antenna's socket, and `antenna_gain_dbi` may include an amplifier; give \
+                 that as `amplifier_db`, which is 0 if there is none, or set `tx_power_dbm = {most_unsure_dbm}`"
+            ));
+        }
         if dbm <= most {
             return Ok(());
         }
         Err(format!(
-            "{rule} allows at most {most} dBm on this frequency with this antenna; set `tx_power_dbm = {most}`"
+            "{rule} allows at most {most_power_dbm} dBm into this antenna on this frequency; set `tx_power_dbm = {most}`"
         ))
     }
+}
+
+/// A cast rounds toward zero, and a limit must round down.
+fn rounded_down(dbm: f64) -> i8 {
+    ((dbm + 100.0) as i16 - 100) as i8
 }
 
 struct Band {
@@ -98,6 +113,8 @@ const EU: [Band; 4] = [
 ];
 const AU: [Band; 1] = [Band { edges_khz: 915_000..=928_000, power_dbm: 30.0, duty_cycle: 1.0 }];
 const US_LEAST_WIDTH_HZ: u32 = 500_000;
+/// LoRa of that width reaches the limit of 8 dBm in any 3 kHz at about this power, since its spectrum is not flat.
+const US_BY_DENSITY_DBM: f64 = 26.0;
 const DIPOLE_DBI: f64 = 2.15;
 
 impl Band {
@@ -149,8 +166,7 @@ impl Region {
             ));
         };
         let most_dbm = match self {
-            // At 500 kHz, the limit of 8 dBm in any 3 kHz comes to just over 1 W.
-            Self::Us915 => band.power_dbm - (antenna_gain_dbi - 6.0).max(0.0),
+            Self::Us915 => US_BY_DENSITY_DBM - (antenna_gain_dbi - 6.0).max(0.0),
             Self::Eu868 => band.power_dbm - (antenna_gain_dbi - DIPOLE_DBI),
             // At most 25 mW in any 3 kHz. Each doubling of the width allows 3 dB more.
             Self::Au915 => {
@@ -158,9 +174,10 @@ impl Region {
                 band.power_dbm.min(by_density_dbm) - antenna_gain_dbi
             }
         };
-        // A cast rounds toward zero, and the limit must round down.
-        let most_power_dbm = ((most_dbm + 100.0) as i16 - 100) as i8;
-        Ok(Allowance { rule: self.rule(), most_duty_cycle: band.duty_cycle, most_power_dbm })
+        // The others limit what is radiated, so it is all one to them where the gain is.
+        let unsure_dbm = if self == Self::Us915 { band.power_dbm - antenna_gain_dbi } else { most_dbm };
+        let [most_power_dbm, most_unsure_dbm] = [most_dbm, unsure_dbm].map(rounded_down);
+        Ok(Allowance { rule: self.rule(), most_duty_cycle: band.duty_cycle, most_power_dbm, most_unsure_dbm })
     }
 
     fn places_for(self, preset: Preset) -> String {
@@ -193,8 +210,8 @@ mod tests {
     #[test]
     fn each_band_has_its_duty_cycle_and_its_power_behind_an_antenna() {
         for (region, mhz, preset, gain_dbi, expected) in [
-            (Us915, 902.5, "lora-sf9-500", 6.0, (1.0, 30)),
-            (Us915, 927.5, "lora-sf5-500", 8.5, (1.0, 27)),
+            (Us915, 902.5, "lora-sf9-500", 6.0, (1.0, 26)),
+            (Us915, 927.5, "lora-sf5-500", 8.5, (1.0, 23)),
             (Eu868, 869.525, "lora-sf7-250", 2.15, (0.1, 27)),
             (Eu868, 869.525, "fsk-100", 8.0, (0.1, 21)),
             (Eu868, 868.3, "lora-sf7-500", 2.15, (0.01, 14)),
@@ -205,6 +222,18 @@ mod tests {
         ] {
             assert_eq!(allowance(region, mhz, preset, gain_dbi), Ok(expected), "{region:?} {mhz} {preset}");
         }
+    }
+
+    #[test]
+    fn an_amplifier_counts_in_full_wherever_it_is_entered() {
+        let most = |region: Region, gain_dbi, amplifier_db| {
+            let preset = "lora-sf9-500".to_owned().try_into().unwrap();
+            let allowance = region.allowance(Frequency { hz: 920_000_000 }, preset, gain_dbi).unwrap();
+            (-30..=30).rfind(|&dbm| allowance.check_power(dbm, amplifier_db).is_ok()).unwrap()
+        };
+        assert_eq!([most(Us915, 2.15, Some(19.5)), most(Us915, 22.15, None), most(Us915, 20.0, None)], [6, 7, 10]);
+        assert_eq!([most(Us915, 8.0, None), most(Us915, 9.0, None), most(Us915, 9.0, Some(0.0))], [22, 21, 23]);
+        assert_eq!([most(Au915, 2.15, Some(20.0)), most(Au915, 22.15, None)], [7, 7]);
     }
 
     #[test]

@@ -59,6 +59,7 @@ pub struct Radio {
     preset: Option<Preset>,
     tx_power_dbm: Option<i8>,
     antenna_gain_dbi: Option<f64>,
+    amplifier_db: Option<f64>,
     pins: Option<Pins>,
     tcxo_volts: Option<TcxoVolts>,
     /// The speed of the serial port.

@@ -8,6 +8,7 @@ use embermesh_phy::{Driver, Region, Waveform};
 use super::Radio;
 
 const GAINS_DBI: RangeInclusive<f64> = -20.0..=30.0;
+const AMPLIFIERS_DB: RangeInclusive<f64> = 0.0..=40.0;
 
 pub(super) struct Driven {
     pub device: Device,
@@ -44,6 +45,7 @@ impl Radio {
                 ("preset", self.preset.is_some()),
                 ("tx_power_dbm", self.tx_power_dbm.is_some()),
                 ("antenna_gain_dbi", self.antenna_gain_dbi.is_some()),
+                ("amplifier_db", self.amplifier_db.is_some()),
             ]);
             return stray.map_or(Ok(None), |key| {
                 Err(format!("`{key}` needs a `driver`, which is \"rnode\", \"meshcore\" or \"sx1262\""))
@@ -65,15 +67,18 @@ impl Radio {
         if !GAINS_DBI.contains(&gain_dbi) {
             return Err(format!("`antenna_gain_dbi` must be from {} to {}", GAINS_DBI.start(), GAINS_DBI.end()));
         }
+        if self.amplifier_db.is_some_and(|db| !AMPLIFIERS_DB.contains(&db)) {
+            return Err(format!("`amplifier_db` must be from {} to {}", AMPLIFIERS_DB.start(), AMPLIFIERS_DB.end()));
+        }
+        // An RNode's setting is the power behind its own amplifier.
+        let amplifier_db = self.amplifier_db.or((driver == Driver::Rnode).then_some(0.0));
 
         let allowance = region.allowance(frequency, preset, gain_dbi)?;
         let waveform = Waveform::new(driver, preset)?;
         self.mtu.map_or(Ok(()), Waveform::check_mtu)?;
         // The lower limit is named, so that the advice passes both.
         let (least_dbm, most_dbm) = driver.powers_dbm().into_inner();
-        if allowance.most_power_dbm <= most_dbm {
-            allowance.check_power(power_dbm)?;
-        }
+        allowance.check_power(power_dbm.min(most_dbm), amplifier_db)?;
         if !driver.powers_dbm().contains(&power_dbm) {
             return Err(format!("with the driver {driver}, `tx_power_dbm` must be from {least_dbm} to {most_dbm}"));
         }
