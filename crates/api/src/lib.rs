@@ -5,6 +5,7 @@ mod booking;
 mod group;
 mod health;
 mod hold;
+mod legacy;
 mod ports;
 pub mod position;
 pub mod status;
@@ -29,6 +30,7 @@ pub use booking::{Booking, Fingerprint, Intent, STARTS_NAMED};
 pub use group::{AwaitedFile, Group, MAX_FILE_NAME_BYTES, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, is_file_name};
 pub use health::{Gauges, Health, are_sound};
 pub use hold::{HeldFor, Hold, Stage};
+pub use legacy::{Legacy, Recalled};
 pub use ports::{MAX_PORT_MESSAGE_BYTES, PortMessage, PortRequest, PortSubmission};
 pub use position::{Position, Vantage};
 use status::{Status, Trace};
@@ -143,6 +145,10 @@ pub enum Request {
     Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
     Trace(MessageId),
+    /// Replies `Legacy`.
+    ListLegacy,
+    /// Replies `Recalled` with what this node still has of a message of its own.
+    Recall(MessageId),
     /// Replaces what the application adds to this node's health, until the node stops. Replies `Done`.
     SetGauges(Gauges),
     /// Says whether this sensor is to relay and mirror only where no other will do, until the node stops. Replies `Done`.
@@ -209,6 +215,8 @@ pub enum Reply {
     Timer(Timer),
     Elapsed(Elapsed),
     Trace(Trace),
+    Legacy(Legacy),
+    Recalled(Option<Recalled>),
     Posts(Posts),
     Health(Vec<HealthReport>),
     Revoked(Vec<Revocation>),

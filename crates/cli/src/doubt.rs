@@ -154,7 +154,7 @@ fn read_record(path: &Path) -> Result<Record> {
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim).zip(1..);
     let (mut record, mut parts) = (Record::default(), HashMap::<MessageId, Ranges>::new());
     for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
-        if is_failure(line) {
+        if is_failure(line) || is_of_an_alarm(line) {
             continue;
         }
         let place = || format!("{}:{number}", path.display());
@@ -193,6 +193,14 @@ struct Line {
 /// `recv --json` prints one among its entries.
 fn is_failure(line: &str) -> bool {
     serde_json::from_str::<Problem>(line).is_ok()
+}
+
+/// An alarm goes out whether or not its alert is in doubt, so neither it nor its acknowledgement shows what was had.
+fn is_of_an_alarm(line: &str) -> bool {
+    let (topic, json) = line.split_at(line.find('{').unwrap_or(0));
+    let json: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
+    let has_another_id = json["id"].as_str().is_some_and(|id| id.parse::<MessageId>().is_err());
+    has_another_id && (json["reminder"].is_number() || topic.trim_end().ends_with("/ack"))
 }
 
 /// Every id in a text, whatever it touches.
@@ -239,6 +247,18 @@ mod tests {
         fs::write(&file, failure).unwrap();
         assert!(read_record(file.path()).unwrap().served.is_empty());
         assert!(read_line(r#"{"bytes":3}"#).is_err());
+    }
+
+    #[test]
+    fn an_alarm_and_its_acknowledgement_are_passed_over() {
+        let (alert, file) = ("2-1-alert-b9a175d84ce1-0", tempfile::NamedTempFile::new().unwrap());
+        let alarm = format!(r#"{{"id":"9f2c","alert":"9f2c","reminder":0,"message":"{alert}"}}"#);
+        fs::write(&file, format!("embermesh/1/alarms {alarm}\n{alarm}\nembermesh/1/ack {{\"id\":\"9f2c\"}}\n"))
+            .unwrap();
+        let record = read_record(file.path()).unwrap();
+        assert!(record.served.is_empty() && record.strays.is_empty());
+        fs::write(&file, r#"embermesh/1/alert/2 {"id":"2-1-aler","bytes":6}"#).unwrap();
+        assert!(read_record(file.path()).is_err());
     }
 
     #[test]

@@ -173,13 +173,14 @@ fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
     Ok(groups)
 }
 
-/// Only the post knows which nodes of a range exist.
+/// Only the post knows which nodes of a range exist. A group keeps the retired, who may be put back.
 async fn read_members(client: &Client, words: &[String]) -> Result<BTreeSet<NodeId>> {
     let items = words.iter().flat_map(|word| word.split(|c: char| c.is_whitespace() || matches!(c, ',' | ';')));
     let mut members = BTreeSet::new();
     for item in items.filter(|item| !item.is_empty()) {
         if item.split_once('-').is_some_and(|(first, last)| [first, last].iter().all(|it| it.parse::<u32>().is_ok())) {
-            members.extend(client.json::<Group>("GET", &path("groups", item), NO_BODY).await?.members);
+            let range = format!("{}?with_retired=true", path("groups", item));
+            members.extend(client.json::<Group>("GET", &range, NO_BODY).await?.members);
         } else {
             members.insert(item.parse().map(NodeId).map_err(|_| anyhow!("{item:?} is not a node's number"))?);
         }

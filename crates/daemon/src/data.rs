@@ -8,7 +8,7 @@ use embermesh_api::Location;
 use embermesh_bundle::Role;
 use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
-use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site, Snapshot};
+use embermesh_store::{Away, BackupMark, FolderDisk, LogStore, PeekDisk, Site, Snapshot};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
@@ -77,11 +77,19 @@ impl DataFolder {
             disk = disk.with_undo_journal(journal)?;
         }
         let store = LogStore::open(disk, self.settings.storage_bytes)?;
-        let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
+        let mark = BackupMark::find(&self.settings.data).map_err(embermesh_store::OpenError::Io)?;
+        let open = if mark.is_some() { Node::open_backup } else { Node::open };
+        let mut node = open(self.config.clone(), Box::new(store), now, rand::random())?;
         self.away_since.take().into_iter().for_each(|since| node.backdate_loss(now.mono - since));
         // A kill that stands for a loss of power must not leave the machine's clock running.
         if let (Some(boot), None) = (Clock::boot_name(), &self.settings.faults.undo_journal) {
             node.name_boot(&boot);
+        }
+        if let Some(mark) = mark
+            && let Some(commit) = node.poll_commit(now)
+        {
+            node.handle_committed(now, commit.run()).map_err(OpenError::Store)?;
+            mark.remove().map_err(embermesh_store::OpenError::Io)?;
         }
         Ok(node)
     }

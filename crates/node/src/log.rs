@@ -486,6 +486,13 @@ impl<B: Batch> Log<B> {
         self.ready = vault.sync();
     }
 
+    /// Has every position that was handed out so far count as a lost disk's.
+    pub fn disown_positions(&mut self, permit: &Permit, vault: &mut Vault) {
+        let Marks { acknowledged, end, revision, .. } = self.marks;
+        self.marks = Marks { acknowledged, end, revision, ..Marks::default() };
+        self.save_marks(permit, vault);
+    }
+
     /// Sets `bits` in the revision of every later position. It is for a log that is never revised.
     pub fn brand(&mut self, bits: u64, permit: &Permit, vault: &mut Vault) {
         self.marks.revision |= bits;

@@ -7,10 +7,12 @@ import { ago, button, byId, duration, element, excerpt, fill, note, number, who 
 
 const RECENT_S = 600;
 const UNREAD_S = 10;
+/** A task's default lifetime. */
+const SETBACK_S = 86400;
 /** The share of the store that is still free shortly before messages are refused. */
 const NEARLY_FULL = 0.25;
 
-export function showSummary({ status, missed, nodes, history, overdue_tasks }, taskCounts) {
+export function showSummary({ status, missed, nodes, history, overdue_tasks, setback_s_ago }, taskCounts) {
   // Control messages wait in a healthy mesh too, and are nobody's work.
   const owed = status.owed.reduce((sum, backlog) => sum + (backlog.class === "control" ? 0 : backlog.messages), 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
@@ -26,18 +28,21 @@ export function showSummary({ status, missed, nodes, history, overdue_tasks }, t
   const headline = ([value, label]) =>
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
   fill(byId("headlines"), headlines.map(headline));
-  fill(byId("warnings"), warnings(status, missed, history).map((text) => element("li", {}, text)));
+  fill(byId("warnings"), warnings(status, missed, history, setback_s_ago).map((text) => element("li", {}, text)));
   showSignals(status);
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
 }
 
-function warnings(status, missed, history) {
+function warnings(status, missed, history, setbackS) {
   const earlier = history.findLast(([ageS]) => ageS > UNREAD_S)?.[1];
   const isUnread = status.inbox_unread > 0 && earlier?.unread > 0 && earlier.delivered === status.counters.delivered;
   const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
   const failing = ({ part, cause, for_s }) => `For ${duration(for_s)}, ${part} has been failing: ${cause}`;
   return [
     ...status.faults.map(failing),
+    setbackS != null && setbackS < SETBACK_S &&
+      `This post was restored, or lost a folder, ${ago(setbackS)}. A task from before then may have run or still be on its way, ` +
+        "even if it is not listed. It appears under Tasks once a neighbour brings word of it.",
     status.store_free_bytes < NEARLY_FULL * status.store_capacity_bytes &&
       "The store is nearly full, so this post refuses messages, or soon will. They wait in the mesh.",
     isUnread &&

@@ -8,7 +8,7 @@ const MEANINGS = {
   handed_on: "Another node has confirmed that it took it on.",
   overdue: "It may have run. Wait for the outcome before sending it again.",
   in_doubt: "It may have run: the device lost its disk.",
-  unknown: "The node no longer holds it, and the post did not see its report.",
+  unknown: "The node does not hold it, and the post did not see its report. It may have run, or may yet.",
   delivered: "The device's application has it.",
   done: "The device reported success.",
   failed: "The device reported failure.",
@@ -39,7 +39,7 @@ export function showTasks({ tasks, counts, orders }, filter, hasMore, names, me)
 function taskRow(task, device, isOwn) {
   const isAlive = ["accepted", "handed_on"].includes(task.state);
   // One in doubt holds up its device's later tasks until it is cancelled.
-  const canCancel = isAlive || task.state === "in_doubt";
+  const canCancel = isAlive || task.blocks || ["in_doubt", "unknown"].includes(task.state);
   return row(
     task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
     button("link", "select", task.to, device),
@@ -52,6 +52,7 @@ function taskRow(task, device, isOwn) {
 
 function detail(task, isAlive) {
   if (task.result) return body(task.result);
+  if (task.blocks && !isAlive) return note(`Later tasks for this device wait until ${task.id} comes, ends or is cancelled.`);
   if (isAlive) {
     const left = task.lifetime_s == null ? "" : `${duration(Math.max(0, task.lifetime_s - task.sent_s_ago))} left. `;
     return note(left + (task.waiting_for ? `Waits for ${task.waiting_for}.` : ""));

@@ -8,6 +8,7 @@ mod absence;
 mod alarm;
 pub mod archive;
 pub mod backup;
+mod catch_up;
 pub mod clock;
 mod cot;
 mod cupboard;

@@ -75,9 +75,9 @@ impl Post {
             let picture = Picture::load(roles, &members, &saved)?;
             let clock =
                 Clock::start(daemon.clock(), &saved, picture.nodes.all().filter_map(|known| known.alive).max())?;
-            anyhow::Ok((shelf, picture, clock))
+            anyhow::Ok((shelf, picture, clock, saved.is_empty()))
         };
-        let (shelf, mut picture, clock) =
+        let (shelf, mut picture, clock, began_empty) =
             open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         picture.fit_in(crate::memory::share_bytes());
         let outlets =
@@ -112,6 +112,7 @@ impl Post {
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
         daemon.spawn(Keeper { post: post.clone(), folder: folder.clone(), site, shelf: Some(shelf) }.run(requests));
+        daemon.spawn(crate::catch_up::run(post.clone(), folder.clone(), began_empty));
         daemon.spawn(watch::poll_node(post.clone()));
         daemon.spawn(crate::orders::held::keep_releasing(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));

@@ -28,7 +28,7 @@ pub use api::{
     Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve, Store,
 };
 pub use disk::{
-    Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SimDisk, Site, Snapshot, Synced,
-    VOLATILE_VARIABLE, ensure_lasting,
+    Away, BackupMark, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, Origin, PeekDisk, SET_ASIDE_NAME, SimDisk, Site,
+    Snapshot, Synced, VOLATILE_VARIABLE, ensure_lasting, is_mount, salvage,
 };
 pub use log::{AnnexWrite, FORMAT_VERSION, LogStore, MIN_CAP_BYTES, SUMMARY_LINE_BYTES, Summary};

@@ -116,6 +116,8 @@ impl Core {
                 self.publish_plan(carrier, visits).map(|()| self.common.io().reply_when_synced(id, Reply::Done))
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
+            Request::ListLegacy => at_once(Reply::Legacy(self.legacy())),
+            Request::Recall(message) => at_once(Reply::Recalled(self.recall(message))),
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
             Request::SavePower(true) if self.common.role != Role::Sensor => Err(Refusal::NotASensor),
             Request::SavePower(saves_power) => {

@@ -151,6 +151,15 @@ impl Destination<'_> {
         }
     }
 
+    /// A position that fits a backup shows nothing, since it may be as old, or its reader may have been served with no prelude.
+    pub fn recover_from_backup(&mut self, permit: &Permit) {
+        // With no room for this, the owner's position has it done again.
+        if self.desk.doubt_every_entry(&mut self.clerk, permit).is_err() {
+            self.clerk.note_loss(permit);
+        }
+        self.clerk.books.log.disown_positions(permit, self.clerk.io.vault);
+    }
+
     /// A source may have asked about what the application has in hand, and asks ever more rarely. So it is told
     /// unasked of whatever may be stale, which after a start is every task.
     fn recover_questions(&mut self) {

@@ -5,15 +5,29 @@
 
 use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
-use embermesh_vault::NoRoom;
+use embermesh_vault::{NoRoom, Permit};
 use embermesh_wire::control::Control;
 use embermesh_wire::{MOST_RANGES, Tally};
 
-use super::Reporter;
 use super::reports::PER_BATCH;
+use super::{Outbox, Reporter, Source};
 
 /// More than an issuer may have open for one device.
 const MOST_NAMED: usize = 1 << 14;
+
+impl Outbox {
+    /// For any device.
+    pub fn awaited_tasks_of_all(&self) -> impl Iterator<Item = MessageId> {
+        self.fates.awaited_samples().filter(|id| id.flow.class == Class::Task)
+    }
+}
+
+impl Source<'_> {
+    pub fn recover_from_backup(&mut self, permit: &Permit) {
+        let Outbox { reports, fates, lineage, .. } = self.outbox;
+        reports.handle_restore(permit, fates, lineage, &mut self.io);
+    }
+}
 
 impl Reporter<'_> {
     /// The question to ask if a tally has news of tasks that this disk does not know.

@@ -267,6 +267,14 @@ impl Reports {
         }
     }
 
+    /// Any message on a backup may have been reported since, and any task may have been overtaken.
+    pub fn handle_restore(&mut self, permit: &Permit, fates: &Fates, lineage: &mut Lineage, io: &mut Io) {
+        self.note_outdated(None, fates, lineage, io);
+        let (outdated, slot) = &mut self.outdated;
+        io.vault.rewrite_note(permit, slot, &OutdatedNote(outdated.clone()));
+        self.mark_outdated(fates, lineage, io);
+    }
+
     /// Decides once for each report, so that an owner and its watchers see the same, whenever they look.
     pub fn mark_outdated(&mut self, fates: &Fates, lineage: &mut Lineage, io: &mut Io) {
         // Such a store may have lost any report and kept the log's marks, so no position shows how old it is.

@@ -140,6 +140,21 @@ impl Mesh {
 
     /// Starts a node, or starts it again after a power loss, with the credentials that it would be given now.
     pub fn start(&mut self, node: u32) {
+        self.start_as(node, false);
+    }
+
+    /// Starts a node on a copy of its disk that is marked as a backup. Its application goes on as it was.
+    pub fn restore_backup(&mut self, node: u32, backup: SimDisk) {
+        self.hosts.get_mut(&node).unwrap().disk = backup;
+        self.start_as(node, true);
+    }
+
+    /// The application forgets its positions, as one that was restored or never kept any.
+    pub fn forget_positions(&mut self, node: u32) {
+        self.hosts.get_mut(&node).unwrap().reads.iter_mut().for_each(|read| read.from = None);
+    }
+
+    fn start_as(&mut self, node: u32, is_a_backup: bool) {
         let first_read = Read { from: None, max_entries: 1000, wait: Duration::from_secs(3600) };
         let leaves_reports = self.hosts.get(&node).is_some_and(|host| host.leaves_reports);
         let (disk, reads, inbox, reports) = match self.hosts.remove(&node) {
@@ -163,7 +178,8 @@ impl Mesh {
             has_battery_clock: true,
             location: None,
         };
-        let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
+        let open = if is_a_backup { Node::open_backup } else { Node::open };
+        let mut opened = open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
         opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
         let (reply, is_stuck) = Default::default();

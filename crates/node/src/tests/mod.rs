@@ -2,6 +2,7 @@
 
 mod ages;
 mod any_post;
+mod backups;
 mod bad_input;
 mod black_holes;
 mod chains;

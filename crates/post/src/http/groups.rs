@@ -218,15 +218,28 @@ pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
     Json(GroupList { groups: post.with(|picture, _| sizes(picture)) })
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct GroupQuery {
+    /// Give this if you will set a group from the reply, so that it keeps its retired members.
+    #[serde(default)]
+    with_retired: bool,
+}
+
 /// A group's members
 ///
 /// The name may be anything that an order takes as its `group`, such as `role:sensor`.
 #[utoipa::path(
-    get, path = "/v1/post/groups/{name}", operation_id = "group", params(("name" = String, Path)),
+    get, path = "/v1/post/groups/{name}", operation_id = "group", params(("name" = String, Path), GroupQuery),
     responses((status = 200, body = Group), Failure),
 )]
-pub(crate) async fn show(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Group>, Failure> {
-    Ok(Json(Group { members: post.recipients(&name).await? }))
+pub(crate) async fn show(
+    State(post): State<Post>,
+    Path(name): Path<String>,
+    Query(query): Query<GroupQuery>,
+) -> Result<Json<Group>, Failure> {
+    let members = if query.with_retired { post.all_meant_by(&name).await? } else { post.recipients(&name).await? };
+    Ok(Json(Group { members }))
 }
 
 /// Create a group, or replace its members

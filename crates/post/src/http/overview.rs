@@ -36,6 +36,8 @@ pub struct OverviewQuery {
 struct Overview<'a> {
     hide_controls: bool,
     missed: u64,
+    /// Since one of the post's folders was restored or lost.
+    setback_s_ago: Option<f64>,
     /// A greater age spans time off that the post has not counted in full.
     unsure_beyond_s: Option<f64>,
     status: Option<&'a Status>,
@@ -88,6 +90,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
         let overview = Overview {
             hide_controls: post.hide_controls,
             missed: picture.missed,
+            setback_s_ago: picture.tasks.setback().map(|at| now.seconds_since(at)),
             unsure_beyond_s: post.clock.unsure_before().map(|at| now.seconds_since(at)),
             status: picture.history.latest.as_ref(),
             status_s_ago: picture.history.sampled().map(|at| now.seconds_since(at)),

@@ -57,6 +57,8 @@ struct TaskView {
     /// The device's words, once it is done or has failed.
     result: Option<String>,
     waiting_for: Option<String>,
+    /// Its device runs no later task of this post's until it has come, ended or been cancelled.
+    blocks: bool,
 }
 
 /// The tasks that this node and the other posts have issued, with their states
@@ -70,6 +72,7 @@ pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> R
     // While the node's disk fails, the console still shows what the post knows.
     let mut reasons = watch::trace(&post, &open).await.unwrap_or_default();
     Ok(Json(post.with(|picture, now| {
+        let blocking: HashSet<_> = picture.history.latest.iter().flat_map(|status| &status.blocking_tasks).collect();
         let view = |id| {
             let task = picture.tasks.get(&id).filter(|task| query.state.is_none_or(|state| state == task.state))?;
             Some(TaskView {
@@ -83,6 +86,7 @@ pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> R
                 cancelled: task.cancelled,
                 result: task.result.clone(),
                 waiting_for: reasons.remove(&id).filter(|_| task.state.is_open()),
+                blocks: blocking.contains(&id),
             })
         };
         TaskList { tasks: chosen.into_iter().filter_map(view).collect(), counts: picture.tasks.counts() }

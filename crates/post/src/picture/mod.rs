@@ -106,7 +106,7 @@ impl Picture {
             vantages: Table::load("vantages", saved)?,
             missed: 0,
             unreached_posts: Vec::new(),
-            bookmarks: load_bookmarks(saved)?,
+            bookmarks: Table::load("bookmarks", saved)?,
             notices: Table::load("notices", saved)?,
             offers: Table::load("offers", saved)?,
             parts_had: Table::load("parts_had", saved)?,
@@ -173,10 +173,6 @@ impl Picture {
             self.nodes.note_alive(report.id.flow.destination, sent);
         }
     }
-}
-
-pub(crate) fn load_bookmarks(saved: &[Row]) -> Result<Table<Log, Position>> {
-    Table::load("bookmarks", saved)
 }
 
 /// An alert must be read even if it is in CBOR, or in an old character set. Latin-1 stands for those.

@@ -90,6 +90,8 @@ pub struct Tasks {
     /// The words of tasks that the node is about to accept. They are not shown, since a crash may yet prevent that.
     drafts: Table<MessageId, (Excerpt, Duration, Moment)>,
     drafts_swept: Option<Moment>,
+    /// When this folder or the node's last went back to a backup, or was lost. Tasks from before then may be missing.
+    setback: Table<(), Moment>,
     /// Of those that are in no order. It is lower where memory is short.
     pub most_loose: usize,
 }
@@ -130,6 +132,7 @@ impl Tasks {
             census,
             drafts: Table::load("drafts", saved)?,
             drafts_swept: None,
+            setback: Table::load("setback", saved)?,
             most_loose: MOST_TASKS,
         })
     }
@@ -137,6 +140,7 @@ impl Tasks {
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.tasks.take_rows(which, out);
         self.drafts.take_rows(which, out);
+        self.setback.take_rows(which, out);
     }
 
     pub fn get(&self, id: &MessageId) -> Option<&Task> {
@@ -191,6 +195,32 @@ impl Tasks {
         if let Some(task) = self.add(id, TaskState::Accepted) {
             task.sent = Some(now);
             (task.body, task.lifetime_s) = about.map(|(body, lifetime)| (body, lifetime.as_secs_f64())).unzip();
+        }
+    }
+
+    /// Lists a task that the node has named, and that this folder never saw accepted.
+    pub fn find(&mut self, id: MessageId) {
+        self.add(id, TaskState::Unknown);
+    }
+
+    pub fn describe(&mut self, id: MessageId, body: Excerpt, lifetime: Duration, sent: Moment) {
+        if let Some(task) = self.tasks.edit(&id) {
+            (task.body, task.lifetime_s, task.sent) = (Some(body), Some(lifetime.as_secs_f64()), Some(sent));
+        }
+    }
+
+    /// How many more it can list before it forgets any.
+    pub fn room(&self) -> usize {
+        self.most_loose.saturating_sub(self.census.loose.len())
+    }
+
+    pub fn setback(&self) -> Option<Moment> {
+        self.setback.get(&()).copied()
+    }
+
+    pub fn note_setback(&mut self, at: Moment, same_within: Duration) {
+        if self.setback().is_none_or(|last| at.since(last) > same_within) {
+            self.setback.insert((), at);
         }
     }
 

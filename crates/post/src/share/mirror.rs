@@ -254,6 +254,8 @@ impl Picture {
     fn keep(&mut self, loser: Fact, now: Moment) {
         let renamed = |name: &str| format!("{name:.RENAMED_CHARACTERS$} (post {})", loser.author());
         let key = match (&loser.key, &loser.value) {
+            // To keep a rule is the safe side, but to keep a retirement would leave a live node out of orders.
+            _ if loser.key.retired_node().is_some() => return,
             _ if loser.is_a_copy() && !matches!(loser.key, Key::Rule(_)) => return,
             (Key::Group(name), Value::Members(_)) => Key::Group(renamed(name)),
             (Key::Layer(name), Value::Layer(_)) => Key::Layer(renamed(name)),
@@ -388,6 +390,22 @@ mod tests {
         let told = other.ledger.value(&Key::Reading(NodeId(2)));
         assert!(matches!(told, Some(Value::Reading(Said { hops: 3, .. }))), "{told:?}");
         assert!(other.nodes.get(NodeId(2)).unwrap().reading.unwrap().may_be_older);
+    }
+
+    #[test]
+    fn an_undoing_outlasts_an_earlier_retirement_at_another_post() {
+        for undoer in [0, 1] {
+            let mut posts = [1, 2].map(|post| crate::picture::testing::post_among(&[1, 2], post, &[]));
+            let at = |seconds| crate::picture::testing::NOW.plus(std::time::Duration::from_secs(seconds));
+            for post in &mut posts {
+                post.nodes.set_retired(NodeId(7), true);
+                post.publish(at(1));
+            }
+            posts[undoer].nodes.set_retired(NodeId(7), false);
+            let [one, other] = &mut posts;
+            [600, 601].into_iter().for_each(|seconds| one.exchange_with(other, at(seconds)));
+            assert!(posts.iter().all(|post| post.nodes.retired.is_empty()));
+        }
     }
 
     #[test]

@@ -19,6 +19,8 @@ use super::volatile::unpermitted_memory;
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
+/// A restore moves a folder's files into this one within it. While it is there, neither the old store nor the new is whole.
+pub const SET_ASIDE_NAME: &str = "restoring/old";
 /// A file of this name lets `embermesh-adopt` copy over the folder, which it had not finished filling.
 const ADOPTING_NAME: &str = "adopting";
 /// The `StateDirectory` of the package's services.
@@ -49,6 +51,8 @@ pub enum Away {
     LeftBehind(PathBuf),
     #[error("it holds no store, but {} does; name that folder, or move it away", .0.display())]
     Within(PathBuf),
+    #[error("a restore was stopped half way; run `embermesh post restore` again")]
+    HalfRestored,
     #[error(
         "it is on {0}, so a reboot would lose what it holds with no report; use a folder on a disk, or if that loss \
          is acceptable, set `volatile = true`"
@@ -161,6 +165,9 @@ impl Site {
         // Whatever lies under the mount point may be a copy of the store and of the record, so nothing there excuses a mount.
         if let Some(mount) = missing_mount(&self.fstab, &folder) {
             return Err(Away::Unmounted { mount, witness: self.fstab.clone() });
+        }
+        if folder.join(SET_ASIDE_NAME).exists() {
+            return Err(Away::HalfRestored);
         }
         if is_given_up {
             return Ok(());

@@ -1,12 +1,13 @@
 //! A store's files as of one commit, taken while its node may be running.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use super::folder::{
     FOLDER_VERSION, SYNCED_NAME, create_private, origin_name, origins_in, segment_name, segments_in, synced_in,
 };
+use super::salvage::salvage;
 use crate::log::Address;
 
 /// A busy node commits every few milliseconds, and to list its segments can take as long.
@@ -68,19 +69,13 @@ impl Snapshot {
         Ok(())
     }
 
-    /// It syncs each file, but not the folder.
-    pub fn copy_to(self, folder: &Path) -> io::Result<()> {
-        for (name, segment, length) in self.segments {
-            let mut copy = create_private(&folder.join(&name))?;
-            if io::copy(&mut segment.take(length), &mut copy)? < length {
-                return Err(io::Error::other(format!("{name} was emptied while it was copied")));
-            }
-            copy.sync_all()?;
-        }
-        self.small_files.into_iter().try_for_each(|(name, bytes)| {
+    /// It syncs each file, but not the folder. Returns how many bytes could not be read, which the store takes for damage.
+    pub fn copy_to(self, folder: &Path) -> io::Result<u64> {
+        for (name, bytes) in self.small_files {
             let mut copy = create_private(&folder.join(name))?;
-            copy.write_all(&bytes).and_then(|()| copy.sync_all())
-        })
+            copy.write_all(&bytes).and_then(|()| copy.sync_all())?;
+        }
+        self.segments.into_iter().map(|(name, segment, length)| salvage(&segment, length, &folder.join(name))).sum()
     }
 }
 

@@ -5,6 +5,7 @@ mod alerts;
 pub mod bodies;
 mod disclaim;
 pub mod named;
+mod old_disk;
 mod serve;
 mod watch;
 mod withdraw;

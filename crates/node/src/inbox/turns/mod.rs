@@ -102,7 +102,7 @@ impl Turns {
         tracing::debug!(?id, task.seq, ?leave, "a task asks for its turn");
         match leave {
             Leave::Given | Leave::GivenBehind => {}
-            Leave::Refused => return clerk.skip(id, [task.onward()]).map(|()| Turn::Taken),
+            Leave::Refused => return self.refuse(clerk, id, task, &claim),
             Leave::AwaitsReader => return Err(Deferred::ForOwner),
             Leave::AwaitsIssuer => return Ok(Turn::Waits(Some(clerk.ask_issuer(id)))),
         }
@@ -159,6 +159,17 @@ impl Turns {
             self.errands.note_turn(clerk, id, task, errand, &permit);
         }
         Ok(Turn::Taken)
+    }
+
+    /// Later tasks may list the predecessors of `task` with its own, later end. So it passes those that are over before it goes.
+    fn refuse(&mut self, clerk: &mut Clerk, id: FlowId, task: &Held, claim: &Candidate) -> Result<Turn, Deferred> {
+        let age_ms = clerk.io.proven_age_ms(id.class, task);
+        for span in claim.order.after.iter().filter(|span| u64::from(span.ends_in_s) * 1000 <= age_ms) {
+            if let Turn::Waits(until) = self.pass_predecessors(clerk, id, task, span)? {
+                return Ok(Turn::Waits(until));
+            }
+        }
+        clerk.skip(id, [task.onward()]).map(|()| Turn::Taken)
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.
