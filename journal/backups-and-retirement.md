@@ -18,6 +18,27 @@ keeps a record that has survived, because only a record that is newer than the d
 
 A restore needs a stopped post. It leaves a surviving store alone unless it is told otherwise, since the usual loss is of one folder, and the other then has accepted messages that no backup has.
 
+### The mark of a backup
+
+Release 0.7.0 showed a restored node its age by spoiling the bridge's position, which missed four cases ([the bug](bugs/restored-post-passed-for-current.md)).
+
+| option | fault |
+| --- | --- |
+| Spoil both positions, in every run. | A post with no bridge has none, and the restore must open another user's store. |
+| Write a note into the store. | The backup or the restore must open the store, which may be full or damaged. |
+| Act on the mark at the first read. | A watcher, or a device's question, can come first, and a restart in between needs a second note. |
+| **A file in the backup, which the node turns into its usual notes as it opens.** | It costs doubt even if nothing was read after the backup. |
+
+A position that fits the backup is no proof that nothing was served. It may be as old, or its reader may have had no prelude.
+
+A task from the backup that meets a device whose last task is from a start that the backup never knew is neither run nor skipped. That start may be an empty disk's after the backup,
+or a lost disk's before it. Only a disk that had never been lost, and had few starts, could rule out the second, and a rule for that case alone was not added.
+
+### A swap that can be stopped
+
+A folder may be a mount point, so one rename cannot replace it. The node could finish a stopped swap by itself, but then the daemon and the post would both need that code, and the rights to root's
+files. They only refuse such a folder, and the repeated command finishes it.
+
 ## Retirement
 
 Each retired node is a fact of its own, so two posts that retire different nodes while apart do not clash, as they would over one shared group. The fact goes as a rule that
