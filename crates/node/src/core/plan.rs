@@ -15,7 +15,7 @@ impl Core {
         let wake_at = if self.common.keyring.is_for_me(id) {
             self.plan_arrivals(id)
         } else {
-            self.relaying().planner().plan_departures(id)
+            self.source().withholds_until(id).or_else(|| self.relaying().planner().plan_departures(id))
         };
         self.relaying().planner().finish(id, wake_at);
     }

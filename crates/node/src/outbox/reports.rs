@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_api::position::Kind;
 use embermesh_api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Warning, Watch};
-use embermesh_bundle::{Class, Epoch, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Class, Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_vault::{Encoded, NoRoom, Note, NoteSlot, Permit, Vault};
 use embermesh_wire::control::{Alike, as_ranges};
 
@@ -106,6 +106,8 @@ pub struct Reports {
     pub forgoes_expiry_reports: bool,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
+    /// This start began on a backup, and keeps earlier starts' tasks to itself until then.
+    pub catches_up_until: Instant,
     /// How far the reports had been acknowledged at the last two rounds of chores.
     read_at_chores: [u64; 2],
     /// The indexes in that log at which a warning may be outdated.
@@ -123,6 +125,7 @@ impl Reports {
             safekeeping: Safekeeping::default(),
             forgoes_expiry_reports: false,
             has_a_past: false,
+            catches_up_until: Instant::ZERO,
             read_at_chores: [0; 2],
             marked: Ranges::default(),
             outdated: Default::default(),

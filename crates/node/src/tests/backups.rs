@@ -74,6 +74,36 @@ fn its_tasks_run_in_order_if_none_has_overtaken_them() {
     assert_eq!(mesh.bodies(2), ["first", "second", "third"]);
 }
 
+/// The post is restored from before a cancellation, and finds its device and these other neighbours at once.
+fn tasks_that_run_after_a_lost_cancellation(neighbours: &[u32]) -> Vec<String> {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[]);
+    let [cancelled, _] = ["drop water", "return"].map(|words| task(&mut mesh, DAY_S, words));
+    let backup = mesh.hosts[&1].disk.snapshot();
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.connect(1, 3);
+    mesh.run_for(60);
+    mesh.cut(1, 3);
+    mesh.forget_positions(1);
+    mesh.restore_backup(1, backup);
+    mesh.connect(1, 2);
+    mesh.run_for(5);
+    neighbours.iter().for_each(|&neighbour| mesh.connect(1, neighbour));
+    mesh.run_for(55);
+    mesh.bodies(2).into_iter().map(Into::into).collect()
+}
+
+#[test]
+fn it_hears_of_a_cancellation_from_its_neighbours_before_it_sends_the_task() {
+    assert_eq!(tasks_that_run_after_a_lost_cancellation(&[3]), ["(skipped)", "return"]);
+}
+
+/// A limit: see docs/guarantees.md.
+#[test]
+#[should_panic(expected = "left: [\"drop water\"")]
+fn and_if_the_neighbour_that_knows_is_away() {
+    assert_eq!(tasks_that_run_after_a_lost_cancellation(&[]), ["(skipped)", "return"]);
+}
+
 #[test]
 fn its_warnings_are_marked() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
