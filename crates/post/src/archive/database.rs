@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
 use embermesh_bundle::{MessageId, Wire};
+use rusqlite::backup::{Backup, StepResult};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Params, Row};
 
 pub use self::series::{Part, Point, Question};
@@ -122,10 +123,15 @@ impl Database {
             && check().map_or_else(|failure| speaks_of_damage(&failure), |verdict| verdict.as_deref() != Some("ok"))
     }
 
-    /// Copies the file as of one moment, while it may be written.
+    /// Copies the file as of one moment, while it may be written. It goes by pages, so a damaged one is copied too.
     pub fn copy(from: &Path, to: &Path) -> Result<()> {
         let connection = Connection::open_with_flags(from, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        Ok(connection.execute("VACUUM INTO ?", [to.to_str().context("its path is not text")?]).map(drop)?)
+        // A network share may have no locks, and nothing else knows of the copy yet.
+        let mut copy = Connection::open_with_flags_and_vfs(to, OpenFlags::default(), "unix-none")?;
+        copy.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")?;
+        let step = Backup::new(&connection, &mut copy)?.step(-1)?;
+        ensure!(step == StepResult::Done, "it is locked");
+        Ok(())
     }
 
     /// No reader may be open.
