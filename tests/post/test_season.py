@@ -65,7 +65,7 @@ def test_backups_of_a_busy_post_are_whole_and_one_brings_back_both_its_folders(r
         shutil.rmtree(rig.home(1) / folder)
     assert offline(rig, "post", "restore", "backup-4").returncode == 0
     status = rig.restart(1).status()
-    assert status["inbox_unread"] > 100 and not status["faults"]
+    assert status["in_doubt"] > 100 and not status["inbox_unread"] and not status["faults"]
     assert remembered(post)[:100] == list(range(100)) and ask(rig, "group", "members", "ford")["members"] == [2]
     assert [it["body"]["text"] for it in post.call("GET", "/v1/post/alerts")["alerts"]] == ["flames"]
 
