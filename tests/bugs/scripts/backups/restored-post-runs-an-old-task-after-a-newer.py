@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A4, B22, B23: one issuer's tasks run in the order issued. guarantees.md: "An older task that neither knew of is skipped if a
 newer one has run."
 
