@@ -15,6 +15,7 @@ bookmark, and without a bridge does nothing at all. So no limit of design is inv
 
 With CONTROL=1 only `data` is lost and restored, or with HOW=console an application reads the reports.
 """
+
 import sys
 
 sys.dont_write_bytecode = True
@@ -45,7 +46,10 @@ post.stop()
 need(post.tool("post", "restore", "backup", "--replace", ",".join(lost)).returncode == 0, "the restore failed")
 post.start()
 has_ended = lambda: old in [it["id"] for it in inbox.items]
-need(until(lambda: has_ended() or old in post.status().get("blocking_tasks", []), 90), "the older task neither ended nor was named")
+need(
+    until(lambda: has_ended() or old in post.status().get("blocking_tasks", []), 90),
+    "the older task neither ended nor was named",
+)
 if not has_ended():
     post.call(f"/v1/messages/{old}/cancel", b"")
     need(until(has_ended, 60), "the cancellation did not end it")
