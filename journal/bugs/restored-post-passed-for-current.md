@@ -10,11 +10,11 @@ filled both folders. It left the position in the reports alone, and did nothing 
 
 **Fix:** Each folder of a backup has the file `from-backup`, and a restore adds it to a backup of 0.7.0. A node that finds it does at once what a lost disk's
 positions would have it do, in both logs, and disowns the inbox's positions. It deletes the file after that commit. A post whose own folder shows a task to be
-cancelled cancels it again. See [Backups and retirement](../backups-and-retirement.md#the-mark-of-a-backup).
+cancelled cancels it again, and the node withholds earlier starts' tasks for 20 s, in which that or a neighbour's copy of a cancellation can come. See [Backups and retirement](../backups-and-retirement.md#the-mark-of-a-backup).
 
 **Test:** `crates/node/src/tests/backups.rs`, `tests/post/test_backups.py`, and the scripts `restored-post-runs-an-old-task-after-a-newer`,
 `restored-bridge-warns-after-delivered` and `killed-restore-calls-a-published-alert-expired`. The first demanded a skip that no node could justify, so its copy in
 `tests/bugs/scripts` also takes a wait that is named and that a cancellation ends.
 
 **Cost:** Every restore of the node's store now leaves earlier messages in doubt until a record settles them, even if nothing was read after the backup.
-Release 0.7.0 ignores the mark.
+Its older tasks leave 20 s later. Release 0.7.0 ignores the mark.
