@@ -17,9 +17,10 @@ impl Keyring {
         self.credentials.identity_keys().is_some() && self.me().role != Role::Post
     }
 
-    /// Revoked keys are used only for a post that nothing else can encrypt for, since its readings must not be refused.
+    /// Never for revoked keys, which a captor may have. The joint key has no identity key to stand in for it.
     pub fn can_encrypt_for(&self, node: NodeId) -> bool {
-        let is_safe = || self.credentials.identity_keys().is_some() || self.is_post(node) || self.has_valid_keys(node);
+        let is_safe =
+            || (self.credentials.identity_keys().is_some() && node != NodeId::ANY_POST) || self.has_valid_keys(node);
         (self.knows(node) && is_safe()) || (self.encrypts_by_number() && node != NodeId::ANY_POST)
     }
 

@@ -73,7 +73,8 @@ impl Keyring {
     /// Whether this source can write nothing in the flow until it has its destination's key.
     pub fn awaits_key(&self, flow: &FlowId) -> bool {
         !self.can_encrypt_for(flow.destination)
-            && (flow.is_for_any_post() || !matches!(flow.class, Class::Alert | Class::Control))
+            && ((flow.is_for_any_post() && !self.knows(flow.destination))
+                || !matches!(flow.class, Class::Alert | Class::Control))
     }
 
     /// Has a new piece name the keys of its tag, unless they are the first of both ends. Its destination can then tell which it lacks.

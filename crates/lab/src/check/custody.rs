@@ -91,8 +91,10 @@ impl Losses<'_> {
         let losses = case.troubles.disk_losses.iter().filter(|&&(at_s, node)| node == sent.from && at_s >= lone.from_s);
         let ends = [life.delivered_s, life.skipped_s, life.offered_s + sent.lifetime_s - SLACK_S, lone.until_s];
         let until_s = losses.map(|loss| loss.0).chain(ends).fold(case.script.workload.duration_s, f64::min);
-        let is_late = until_s > lone.from_s + SECOND_COPY_S
-            && lone.from_s <= self.last_chance_s((until_s, story.sent.from), OVERHEAD_BYTES);
+        // Nobody meets a revoked source until it has its next keys.
+        let from_s = lone.from_s.max(case.inside.keys_known_s);
+        let is_late = until_s > from_s + SECOND_COPY_S
+            && from_s <= self.last_chance_s((until_s, story.sent.from), OVERHEAD_BYTES);
         is_late.then_some(until_s)
     }
 

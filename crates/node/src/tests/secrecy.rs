@@ -496,9 +496,7 @@ fn a_revoked_posts_captor_cannot_read_a_secret_alert() {
     assert!(!mesh.owes(1, id) && mesh.status(3).counters.delivered == 1);
 }
 
-/// A limit: see docs/security.md.
 #[test]
-#[should_panic(expected = "its captor can read it")]
 fn a_source_in_an_older_fleet_encrypts_nothing_for_a_posts_revoked_keys() {
     let mut mesh = older(&[Sensor, Post], &[]);
     let mut captor = Keyring::new(mesh.credentials(2));
@@ -507,4 +505,15 @@ fn a_source_in_an_older_fleet_encrypts_nothing_for_a_posts_revoked_keys() {
         !try_secret(&mut mesh, 1, 2).is_ok_and(|id| can_read(&mut captor, &mut mesh, id)),
         "its captor can read it"
     );
+}
+
+#[test]
+fn a_source_refuses_readings_for_a_revoked_joint_key_and_still_takes_alerts() {
+    let mut mesh = Mesh::new(&[Sensor, Post], &[(1, 2)]);
+    let any_post = NodeId::ANY_POST.0;
+    mesh.run_for(10);
+    assert!(try_secret(&mut mesh, 1, any_post).is_ok());
+    mesh.publish(1, revocation(any_post));
+    assert_eq!(try_secret(&mut mesh, 1, any_post), Err(Refusal::AwaitingKey));
+    mesh.send(1, any_post, Alert, b"fire");
 }
