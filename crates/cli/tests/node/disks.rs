@@ -358,7 +358,7 @@ fn adopting_keeps_each_original_until_its_copy_is_synced_and_can_be_resumed() {
         "chmod +x sync; ln -s {BINARY} embermesh; export PATH=$PWD:$PATH
         mount -t tmpfs etc /etc; mount -t tmpfs lib /var/lib
         echo embermesh:x:0:0::/: >/etc/passwd; echo embermesh:x:0: >/etc/group
-        for cut in 1 2 3 4 5 6 7 8; do
+        for cut in 1 2 3 4 5 6 7 8 9; do
             rm -rf node synced calls /etc/embermesh /var/lib/embermesh; mkdir synced /etc/embermesh
             cp -R nodes/1 node; cp {packaging}/node.toml /etc/embermesh
             CUT=$cut {packaging}/embermesh-adopt node && exit 1
