@@ -210,6 +210,10 @@ impl Destination<'_> {
         }
         let served = entries.extract(&self.clerk.served_in(id));
         if !entries.is_empty() {
+            // Each end puts the next page off by a commit, so those of a whole backlog would put it off for good.
+            if self.clerk.page_awaits_an_expiry() && !self.clerk.any_may_be_alive(id, &entries) {
+                return Err(Deferred::ForOwner);
+            }
             self.clerk.expire_entered(id, &entries)?;
         }
         if served.is_empty() { Ok(()) } else { Err(Deferred::ForOwner) }

@@ -145,8 +145,11 @@ impl Inbox {
         self.books.save_enrolment(permit, vault);
     }
 
+    /// The mark stays while the owner waits for the page that it was raised for.
     pub fn settle_served(&mut self, vault: &mut Vault) {
-        self.books.settle_served(vault);
+        if self.books.log.waiter.is_none() {
+            self.books.settle_served(vault);
+        }
     }
 
     pub fn stalled(&self, flows: &Flows, clock: &Clock) -> BTreeMap<NodeId, Stalled> {

@@ -156,7 +156,7 @@ fn a_watch_for_what_is_urgent_passes_the_backlog_too() {
     }
 }
 
-fn id_of(entry: &Entry) -> MessageId {
+pub fn id_of(entry: &Entry) -> MessageId {
     match entry {
         Entry::Message(message) => message.id,
         Entry::Skipped(id) => *id,

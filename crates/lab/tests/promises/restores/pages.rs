@@ -1,7 +1,10 @@
 //! Only what a page really held counts as served, and its reader can disclaim it.
 
+use std::collections::BTreeSet;
+
 use embermesh_bundle::Class::{Alert, Reading, Task};
 
+use super::alerts::id_of;
 use super::*;
 
 fn ends(device: &mut Device, ids: &[MessageId]) -> Vec<Option<Outcome>> {
@@ -99,6 +102,61 @@ fn alerts_that_have_ended_keep_no_later_one_behind_a_backlog() {
         assert_eq!(had, sent);
         for (id, is_live) in sent.into_iter().filter(|(id, _)| id.flow.class == Alert) {
             assert_eq!(device.mesh.outcomes(id).last(), Some(if is_live { &Delivered } else { &Expired }));
+        }
+    }
+}
+
+#[test]
+fn another_caller_that_keeps_hanging_up_does_not_keep_a_page_from_a_slow_disk() {
+    for record in [Some(Record::default()), None] {
+        let mut device = Device::new(record);
+        device.mesh.mesh().delay_commits(NodeId(2), Duration::from_millis(300)).unwrap();
+        let [alert] = device.send(Alert, [DAY_S]);
+        let (mesh, wait) = (&mut device.mesh, Duration::from_secs(60));
+        let read = |from| Request::ReadInbox(Read { from, max_entries: 10, wait });
+        let mut call = mesh.mesh().request(NodeId(2), read(device.position)).unwrap();
+        let page = (0..100).find_map(|_| {
+            let look = Request::ReadReports(Read { from: None, max_entries: 1, wait });
+            let other = mesh.mesh().request(NodeId(2), look).unwrap();
+            mesh.run_for(0.1);
+            mesh.mesh().request(NodeId(2), Request::HangUp(other)).unwrap();
+            let Some(Some(Reply::Inbox(page))) = mesh.mesh().take_reply(call) else { return None };
+            call = mesh.mesh().request(NodeId(2), read(Some(page.next))).unwrap();
+            page.items.into_iter().next()
+        });
+        assert!(matches!(page, Some((Entry::Message(message), _)) if message.id == alert));
+    }
+}
+
+/// Readings come 40 a second and live 20 s. The application is away for 30 s.
+#[test]
+fn a_reader_catches_up_with_a_backlog_that_has_begun_to_expire() {
+    let disks = [0, 30, 100, 400].into_iter().flat_map(|ms| [(ms, Some(Record::default())), (ms, None)]);
+    for (commit_ms, record) in disks {
+        let mut device = Device::new(record);
+        device.mesh.mesh().delay_commits(NodeId(2), Duration::from_millis(commit_ms)).unwrap();
+        let (mut sent, mut had, mut call) = (Vec::new(), Vec::new(), None);
+        for step in 0..2400 {
+            sent.push(device.mesh.reading(1, 2, 20.0));
+            device.mesh.run_for(0.025);
+            if let Some(Some(Some(Reply::Inbox(page)))) = call.map(|call| device.mesh.mesh().take_reply(call)) {
+                let messages = page.items.into_iter().filter(|(entry, _)| matches!(entry, Entry::Message(_)));
+                had.extend(messages.map(|(entry, _)| id_of(&entry)));
+                (device.position, call) = (Some(page.next), None);
+            }
+            if step >= 1200 && call.is_none() {
+                let read = Read { from: device.position, max_entries: 200, wait: Duration::from_secs(5) };
+                call = device.mesh.mesh().request(NodeId(2), Request::ReadInbox(read)).ok();
+            }
+        }
+        let missed = sent[1200..2200].iter().filter(|id| !had.contains(id)).count();
+        assert_eq!(missed, 0, "with commits of {commit_ms} ms");
+        assert_eq!(had.len(), BTreeSet::from_iter(&had).len());
+        device.work();
+        device.mesh.run_for(600.0);
+        device.work();
+        for id in sent[..2200].iter() {
+            assert_eq!(device.mesh.outcomes(*id).last(), Some(if had.contains(id) { &Delivered } else { &Expired }));
         }
     }
 }

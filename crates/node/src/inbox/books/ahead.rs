@@ -2,12 +2,13 @@
 //! and its own reads pass over them.
 
 use embermesh_bundle::wire_struct;
-use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Vault};
+use embermesh_vault::{NoRoom, Note, NoteSlot, Permit, Ticket, Vault};
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq, Wire};
 
 use super::Books;
 use super::entry::by_flow;
@@ -51,6 +52,10 @@ pub struct Ahead {
     swept_below: u64,
     /// The owner's position, when a late entry last cut its page short.
     cut_short_at: Option<u64>,
+    /// The entry that last cut a page short by lapsing unserved, and since when every page has ended so.
+    pub front: Option<(u64, Instant)>,
+    /// The last commit in which entries expired.
+    pub expired_in: Ticket,
 }
 
 impl Ahead {
@@ -144,6 +149,13 @@ impl Ahead {
     /// A late entry has cut a page short. Returns whether that has happened before at the same `position`.
     pub fn handle_cut_short(&mut self, position: u64) -> bool {
         self.cut_short_at.replace(position) == Some(position)
+    }
+
+    /// The entry at `index` has cut a page short by lapsing. If another cut the last, returns for how long that has gone on.
+    pub fn handle_front(&mut self, index: u64, now: Instant) -> Option<Duration> {
+        let (last, since) = self.front.unwrap_or((index, now));
+        self.front = Some((index, since));
+        (last != index).then(|| now - since)
     }
 
     /// Returns its permit, for the rest of the step.

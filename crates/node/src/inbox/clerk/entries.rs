@@ -41,7 +41,14 @@ impl Clerk<'_> {
     pub fn expire_entered(&mut self, id: FlowId, pieces: &Ranges) -> Result<(), Deferred> {
         let permit = self.record_expiry(id, pieces, self.messages_among(id, pieces).len())?;
         self.books.log.revise(&permit, self.io.vault);
+        self.books.ahead.expired_in = self.io.vault.ticket();
         Ok(())
+    }
+
+    /// Whether the owner waits for the commit that is under way, because entries expire in it.
+    pub fn page_awaits_an_expiry(&self) -> bool {
+        let (commit, vault) = (self.books.ahead.expired_in, &self.io.vault);
+        self.books.log.waiter.is_some() && !vault.is_synced(commit) && commit != vault.ticket()
     }
 
     /// Has those of `pieces` end in doubt that the application's record shows it to have been handed.

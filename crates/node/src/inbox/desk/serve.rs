@@ -154,7 +154,7 @@ impl Desk {
         let entries = entries.filter(|(index, id, _)| id.class != Class::Alert || !ahead.indexes().contains(index));
         let entries: Vec<_> = entries.take(most - alerts.len()).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
-        let (first, mut late) = (clerk.books.log.acknowledged(), Ranges::default());
+        let (first, mut late, mut is_at_the_front) = (clerk.books.log.acknowledged(), Ranges::default(), false);
         let mut passed_end = Some(clerk.books.ahead.end_of_page(first, 1) - 1)
             .filter(|&passed| most > 0 && passed > first && passed <= end);
         for (index, id, pieces) in entries.iter().cloned() {
@@ -191,6 +191,13 @@ impl Desk {
                     return None;
                 }
                 EntryState::Stale if items.is_empty() && self.withdraw_stale(clerk, id) => return None,
+                EntryState::Stale if id.class != Class::Task && !clerk.books.served.has(index, id.class) => {
+                    if self.pass_the_front(clerk, index, most) {
+                        return None;
+                    }
+                    is_at_the_front = true;
+                    break;
+                }
                 EntryState::Ready(_) | EntryState::Late | EntryState::Stale | EntryState::Damaged => break,
             };
             items.push((entry, Position { is_late, alerts: ahead, ..clerk.books.log.position(index + 1) }));
@@ -214,6 +221,9 @@ impl Desk {
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
         let page = clerk.books.log.page(items, clerk.io.now())?;
+        if served_end > 0 && !is_at_the_front {
+            clerk.books.ahead.front = None;
+        }
         self.shown_end = self.shown_end.max(page_end);
         self.alerts_shown_end = self.alerts_shown_end.max(ahead.end);
         clerk.books.served.handle_alerts_ahead(ahead.end);

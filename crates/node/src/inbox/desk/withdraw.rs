@@ -9,6 +9,7 @@ use embermesh_vault::{NoRoom, Permit};
 
 use super::Desk;
 use crate::flow::Held;
+use crate::inbox::books::ahead::pieces_of;
 use crate::inbox::books::entry::EntryRange;
 use crate::inbox::clerk::Clerk;
 use crate::log::Batch;
@@ -50,6 +51,29 @@ impl Desk {
         let late: Vec<Held> = late.copied().collect();
         let stale = late.iter().filter(|held| !clerk.io.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(clerk, id, stale)
+    }
+
+    /// The entry at `index`, which is no task and was never served, has lapsed. A page ends there until its end is synced, and
+    /// by then the next may have lapsed, so a reader could follow that *front* for ever and get nothing in time. This then
+    /// withdraws those that would lapse before a page of `most` is ready. Returns whether the log has changed.
+    pub fn pass_the_front(&mut self, clerk: &mut Clerk, index: u64, most: usize) -> bool {
+        let Some(chased_for) = clerk.books.ahead.handle_front(index, clerk.io.now()) else { return false };
+        // The lead grows for as long as it is too short for this disk and this reader.
+        let lead_ms = (2 * chased_for.as_millis() as u64).min(ENDS_SOON_MS);
+        let (mut lapsing, mut lasting) = (Vec::new(), 0);
+        for (at, id, pieces) in clerk.books.waiting().skip_while(|&(at, ..)| at < index) {
+            let Some(first) = clerk.io.flows.get(&id).and_then(|flow| flow.get(pieces.start)) else { continue };
+            let lapses = clerk.io.clock.age(first.stamp).most.saturating_add(lead_ms) >= first.lifetime_ms.into();
+            if lapses && id.class != Class::Task && !clerk.books.served.has(at, id.class) {
+                lapsing.push((at, id, pieces));
+            } else {
+                lasting += 1;
+            }
+            if lasting >= most {
+                break;
+            }
+        }
+        pieces_of(lapsing).into_iter().filter(|(id, pieces)| self.withdraw(clerk, *id, pieces.clone())).count() > 0
     }
 
     /// The first entry is a task of this flow that cannot be served yet. If anything else can, this moves all of its
