@@ -96,6 +96,10 @@ impl SendLane {
         self.base == self.unsent
     }
 
+    pub fn unsettled(&self) -> u64 {
+        self.unsent - self.base
+    }
+
     /// Whether bytes beyond the oldest that is missing are acknowledged.
     pub fn has_holes(&self) -> bool {
         !self.acked.is_empty()

@@ -16,6 +16,8 @@ use crate::wire::{FRAME_OVERHEAD, FrameHead, Hold, JOIN_BYTES, KNOCK_BYTES, Need
 
 /// A turn whose time is further past, as after a pause, would spoil the next.
 const LATEST: Duration = Duration::from_millis(20);
+/// A leaf's lane holds this much, sent or not, and one record more.
+const LEAFS_LANE_BYTES: usize = 2048;
 /// A datagram, and the turn that it asks for.
 pub type Said = (Vec<u8>, Option<(Instant, Rank)>);
 
@@ -131,7 +133,10 @@ impl Child {
         // Enough to know whether the next turn should be a whole burst.
         let ahead = opening.bytes + opening.later_bytes + timing.burst() as usize * timing.frame_bytes;
         let meeting = self.meeting.as_mut()?;
-        Lane::ALL.into_iter().for_each(|lane| meeting.fill(lane, ahead, now, |out| host.pull(lane, out)));
+        for lane in Lane::ALL {
+            let leafs = station.own.leaf.map(|_| LEAFS_LANE_BYTES.saturating_sub(meeting.unsettled(lane)));
+            meeting.fill(lane, ahead.min(leafs.unwrap_or(ahead)), now, |out| host.pull(lane, out));
+        }
         let booking = self.booking(station, host).filter(|_| self.hushed.is_none());
         // What it needs next is not known until the frame is cut. A longer note may overrun a turn a little, but not the MTU.
         let is_full = opening.bytes + NOTE_BYTES > self.frame_bytes(station);

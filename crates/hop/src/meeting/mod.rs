@@ -203,6 +203,11 @@ impl Meeting {
         if self.is_open(lane) { self.sending[lane as usize].waiting() as usize } else { 0 }
     }
 
+    /// The bytes that have been sent, from the oldest that is not acknowledged.
+    pub fn unsettled(&self, lane: Lane) -> usize {
+        self.sending[lane as usize].unsettled() as usize
+    }
+
     /// How many of those in the normal lane, from its end, dittos can stand for.
     pub fn repeats_waiting(&self) -> usize {
         self.signals.trailing_bytes().min(self.waiting(Lane::Normal))
