@@ -173,12 +173,14 @@ impl Source<'_> {
 
     /// Writes up to `most` questions about what is not `answered`, and what those that are still here leave out.
     ///
-    /// A carrier takes all that are ready, so with no route another is added once it is full or the last is old.
+    /// A carrier takes all that are ready, so with no route another is added once it is full, or the last is old or answered.
     fn ask_about(&mut self, id: FlowId, to: NodeId, answered: &Ranges, is_near: bool, most: usize) -> QuestionsSent {
         let (latest, mut covered) = if is_near { Default::default() } else { self.questions_about(id, to) };
+        // An answer can come by carrier long before the receipt of its question.
+        let are_answered = self.spans_to_ask(id, &Ranges::from(0..MAX_SEQ).without(&covered)).is_empty();
         covered.add(answered);
         let mut asked = QuestionsSent { count: 0, latest: latest.map(|(_, question)| question), has_more: false };
-        let mut takes_any = latest.is_none_or(|(age, _)| age >= BRIEF_LIFETIME);
+        let mut takes_any = are_answered || latest.is_none_or(|(age, _)| age >= BRIEF_LIFETIME);
         loop {
             let spans = self.spans_to_ask(id, &covered);
             asked.has_more = !spans.is_empty();
