@@ -13,9 +13,8 @@ impl Record {
         match self {
             Self::Query(query) => leaf_takes(leaf, query.flow),
             Self::Notice(notice) => notice.0.flow.source == leaf,
-            Self::Answer(_) | Self::Returned { .. } | Self::Disowned { .. } | Self::Hold { .. } | Self::Decree(_) => {
-                true
-            }
+            Self::Answer(_) | Self::Returned { .. } | Self::Disowned { .. } | Self::Hold { .. } => true,
+            Self::Decree(_) | Self::Page { .. } => true,
             _ => false,
         }
     }

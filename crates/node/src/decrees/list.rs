@@ -42,6 +42,12 @@ pub struct List {
     is_unsaved: bool,
 }
 
+impl List {
+    pub(super) fn pages(&self) -> impl Iterator<Item = &RevocationPage> {
+        self.pages.values().map(|(page, _)| page)
+    }
+}
+
 fn name_of(page: &RevocationPage) -> PageName {
     let hash = blake3::hash(&page.keys.to_bytes());
     std::array::from_fn(|index| hash.as_bytes()[index])
@@ -160,7 +166,11 @@ impl Registrar<'_> {
         if self.keep_page(&page) {
             page.keys.ended.iter().for_each(|(node, up_to)| self.end_keys(node, up_to));
             for peer in self.common.neighbours.keys().copied().filter(|&peer| peer != from).collect::<Vec<_>>() {
-                self.offer_pages(peer, &[name_of(&page)]);
+                if self.common.meets_as_leaf(peer) {
+                    self.prove_to_leaf(peer);
+                } else {
+                    self.offer_pages(peer, &[name_of(&page)]);
+                }
             }
         }
     }
