@@ -14,6 +14,7 @@ extern "C" {
 #endif
 
 #define EMBERMESH_MAX_BODY_BYTES 512
+#define EMBERMESH_HEAP_BYTES 65536 /* What a leaf needs in a fleet of up to twelve posts. */
 #define EMBERMESH_NEAREST_POST 0
 
 typedef struct embermesh_leaf embermesh_leaf;

@@ -10,7 +10,7 @@ use std::{fs, panic};
 use anyhow::Context;
 use embermesh_bundle::Class;
 use embermesh_heap::Mode;
-use embermesh_lab::explore::{Case, Harm, Search, Trial, search};
+use embermesh_lab::explore::{Case, FIRST_LEAF, Harm, Search, Trial, search};
 use embermesh_lab::sim::{Footprint, Mesh, Options, Spotlight, Whereabouts};
 use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
@@ -89,7 +89,9 @@ fn limit(text: &str) -> anyhow::Result<Limit> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    embermesh_heap::switch(if args.footprint { Mode::Metered } else { Mode::Fast });
+    // A leaf's heap is held to its bound.
+    let is_metered = args.footprint || args.replay.is_some() || args.search.first_seed >= FIRST_LEAF;
+    embermesh_heap::switch(if is_metered { Mode::Metered } else { Mode::Fast });
     embermesh_trust::remember_signatures(REMEMBERED_SIGNATURES);
     let tuning = args.tuning.into();
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.map_or(0, NonZero::get)).build_global()?;

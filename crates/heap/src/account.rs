@@ -16,7 +16,13 @@ thread_local! {
 
 /// A block counts against the account that it was made under until it is freed, wherever that happens.
 #[derive(Clone, Copy, Debug)]
-pub struct Account(Option<&'static AtomicUsize>);
+pub struct Account(Option<&'static Meter>);
+
+#[derive(Debug, Default)]
+struct Meter {
+    bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
+}
 
 impl Account {
     /// The counter is never freed, since any block may outlive its owner.
@@ -26,7 +32,12 @@ impl Account {
 
     /// What was asked for, without the allocator's overhead. `None` unless the heap is metered.
     pub fn bytes(self) -> Option<u64> {
-        self.0.map(|bytes| bytes.load(Relaxed) as u64)
+        self.0.map(|meter| meter.bytes.load(Relaxed) as u64)
+    }
+
+    /// The most that it has ever been.
+    pub fn peak_bytes(self) -> Option<u64> {
+        self.0.map(|meter| meter.peak_bytes.load(Relaxed) as u64)
     }
 
     /// Pays for whatever this thread allocates during `work`.
@@ -51,7 +62,9 @@ unsafe impl GlobalAlloc for Metered {
         let block = with_trailer(layout).map_or(ptr::null_mut(), |longer| unsafe { MiMalloc.alloc(longer) });
         if !block.is_null() {
             let account = PAYING.get();
-            account.0.map(|bytes| bytes.fetch_add(layout.size(), Relaxed));
+            if let Some(meter) = account.0 {
+                meter.peak_bytes.fetch_max(meter.bytes.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+            }
             unsafe { block.add(layout.size()).cast::<Account>().write_unaligned(account) };
         }
         block
@@ -59,7 +72,7 @@ unsafe impl GlobalAlloc for Metered {
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let account = unsafe { block.add(layout.size()).cast::<Account>().read_unaligned() };
-        account.0.map(|bytes| bytes.fetch_sub(layout.size(), Relaxed));
+        account.0.map(|meter| meter.bytes.fetch_sub(layout.size(), Relaxed));
         unsafe { MiMalloc.dealloc(block, with_trailer(layout).expect("it was allocated so")) };
     }
 }

@@ -20,6 +20,12 @@ impl Announced {
         self.by_generation.insert((node, generation), decree);
     }
 
+    /// Keeps the node's newest.
+    pub fn forget_up_to(&mut self, node: NodeId, generation: u16) {
+        let newest = self.get(node).map(|one| one.generation);
+        self.by_generation.retain(|&(other, its), _| other != node || its > generation || Some(its) == newest);
+    }
+
     /// The node's newest certificate.
     pub fn get(&self, node: NodeId) -> Option<&Certificate> {
         self.generations(node).next()

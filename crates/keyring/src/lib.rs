@@ -391,6 +391,12 @@ impl Keyring {
         *highest = up_to_generation.max(*highest);
     }
 
+    /// For a leaf, which has no use for a revoked key, and whose memory must not grow with each rotation.
+    pub fn forget_revoked_announcements(&mut self, node: NodeId) {
+        self.revoked_up_to(node).into_iter().for_each(|up_to| self.announced.forget_up_to(node, up_to));
+        self.forget_derived_keys(node);
+    }
+
     pub fn revoked_up_to(&self, node: NodeId) -> Option<u16> {
         self.revoked.get(&node).copied()
     }

@@ -1,164 +1,55 @@
-//! All that a leaf remembers beside its messages and its calendar. It is small, and is written whole at each change.
+//! All that a leaf remembers beside its messages, its calendar and its decrees.
+//!
+//! Each flow and each issuer has a note of its own, and the rest is one more. So a change writes little.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Outcome, Ranges, Reader, Seq, Wire, wire_struct};
+use embermesh_bundle::{FlowId, MessageId, NodeId, Wire, wire_struct};
 use embermesh_clock::Stamp;
-use embermesh_wire::Tally;
 
-const MOST_LEDGERS: usize = 6;
-const MOST_ERRANDS: usize = 16;
+use crate::errands::SpentErrand;
+use crate::flow::OwnFlow;
+use crate::issuer::Issuer;
 
-#[derive(Clone, Debug)]
+/// How many flows, and how many issuers, can have a note.
+pub const SLOTS: u8 = 64;
+
 pub struct Books {
     /// The oldest first.
     pub flows: Vec<OwnFlow>,
-    /// The one that was changed last comes last.
-    pub ledgers: Vec<Ledger>,
-    pub issuers: Vec<Issuer>,
-    /// The latest, with the oldest first.
-    pub errands: Vec<SpentErrand>,
-    /// A task that is older may have run on flash that has been erased, or under a ledger that is forgotten.
-    pub horizon: Option<Stamp>,
-    /// The task that the application has been given, and has yet to finish.
+    /// By slot.
+    pub issuers: Vec<Shelved>,
+    pub general: General,
+    /// The task that one of the issuers has running.
     pub running: Option<MessageId>,
-    pub running_errand: Option<SpentErrand>,
-    /// The application has yet to be told that these will never run.
-    pub skipped: Vec<(FlowId, Ranges)>,
+}
+
+#[derive(Default)]
+pub struct General {
+    /// A task that is older may have run on flash that has been erased.
+    pub horizon: Option<Stamp>,
     /// The nearest post that a parent last told of.
     pub post: Option<NodeId>,
-    /// The steady time at which they were written.
-    pub saved_at: u64,
+    /// Those that release 0.7.0 kept, whose issuers are unknown.
+    pub errands: Vec<SpentErrand>,
 }
-wire_struct!(Books { flows, ledgers, issuers, errands, horizon, running, running_errand, skipped, post, saved_at });
+wire_struct!(General { horizon, post, errands });
 
-/// The reports that a leaf gives, in the order in which one message can have them.
-pub const OUTCOMES: [Outcome; 4] = [Outcome::Overdue, Outcome::InDoubt, Outcome::Expired, Outcome::Delivered];
-pub const OVERDUE: usize = 0;
-pub const IN_DOUBT: usize = 1;
-pub const EXPIRED: usize = 2;
-pub const DELIVERED: usize = 3;
-
-/// One of the leaf's own flows. Each of its messages is one piece.
-#[derive(Clone, Debug)]
-pub struct OwnFlow {
-    pub id: FlowId,
-    /// Messages that were written after the books have this number or a later one.
-    pub next: Seq,
-    pub stored: Ranges,
-    /// Their lifetimes are over and their bodies gone, and their destination has yet to say how they ended.
-    pub awaited: Ranges,
-    /// None of those was accepted before this steady time.
-    pub awaited_since: u64,
-    /// The open messages that have been reported overdue, and in doubt.
-    pub overdue: Ranges,
-    pub doubted: Ranges,
-    /// For each of [`OUTCOMES`], what the application has yet to be told.
-    pub unread: Unread,
-    /// In how many meetings stored messages have been handed on again.
-    pub resends: u8,
-}
-wire_struct!(OwnFlow { id, next, stored, awaited, awaited_since, overdue, doubted, unread, resends });
-
-#[derive(Clone, Debug, Default)]
-pub struct Unread(pub [Ranges; 4]);
-
-impl Wire for Unread {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.iter().for_each(|set| set.encode(out));
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self([input.get()?, input.get()?, input.get()?, input.get()?]))
-    }
-}
-
-impl OwnFlow {
-    pub fn new(id: FlowId) -> Self {
-        let (stored, awaited, overdue, doubted, unread) = Default::default();
-        Self { id, next: 0, stored, awaited, awaited_since: 0, overdue, doubted, unread, resends: 0 }
-    }
-
-    pub fn open(&self) -> Ranges {
-        self.stored.union(&self.awaited)
-    }
-
-    pub fn is_over(&self) -> bool {
-        self.open().is_empty() && self.unread.0.iter().all(Ranges::is_empty)
-    }
-
-    /// Reports `pieces` overdue, unless it has done so.
-    pub fn warn(&mut self, pieces: &Ranges) {
-        self.unread.0[OVERDUE].add(&pieces.without(&self.overdue));
-        self.overdue.add(pieces);
-    }
-
-    /// Lets go of stored pieces whose lifetimes are over. The oldest was accepted at steady time `since`.
-    pub fn give_up(&mut self, pieces: &Ranges, since: u64) {
-        self.warn(pieces);
-        self.stored.subtract(pieces);
-        self.awaited_since = if self.awaited.is_empty() { since } else { since.min(self.awaited_since) };
-        self.awaited.add(pieces);
-    }
-
-    /// Lets go of pieces that need nothing more.
-    pub fn close(&mut self, pieces: &Ranges) {
-        for set in [&mut self.stored, &mut self.awaited, &mut self.overdue, &mut self.doubted] {
-            set.subtract(pieces);
-        }
-        self.resends *= u8::from(!self.stored.is_empty());
-    }
-}
-
-/// What became of the tasks of one start of one post.
-#[derive(Clone, Debug)]
-pub struct Ledger {
-    pub flow: FlowId,
-    /// Nothing in it is [forgotten](Tally::forgotten), and what is in doubt will never run.
-    pub tally: Tally,
-    /// [`Books::horizon`], when this was begun.
-    pub horizon: Option<Stamp>,
-    /// The steady time of its last change.
-    pub changed_at: u64,
-    /// No task below this can run, since a later one has.
-    pub run_below: Seq,
-}
-wire_struct!(Ledger { flow, tally, horizon, changed_at, run_below });
-
-/// The start from which the leaf last ran one post's tasks, and the latest that are known to be earlier.
-#[derive(Clone, Debug)]
-pub struct Issuer {
+/// An issuer's books stay encoded, in which form they take a tenth of the memory.
+#[derive(Clone)]
+pub struct Shelved {
+    pub slot: u8,
     pub node: NodeId,
-    pub start: Epoch,
-    pub earlier: Vec<Epoch>,
+    pub bytes: Box<[u8]>,
+    pub has_unread_skips: bool,
+    /// They have changes that a power cut may take.
+    pub is_unsaved: bool,
 }
-wire_struct!(Issuer { node, start, earlier });
-
-/// An [errand](embermesh_wire::Errand) on which a task has had its turn.
-#[derive(Clone, Debug)]
-pub struct SpentErrand {
-    pub name: [u8; 8],
-    /// The task's lifetime is over by this steady time.
-    pub ends_at: u64,
-}
-wire_struct!(SpentErrand { name, ends_at });
 
 impl Books {
-    /// For flash that holds none. It may have been erased, unless it is marked as new.
-    pub fn blank(now: Stamp, is_new: bool) -> Self {
-        let (flows, ledgers, issuers, errands, running, running_errand, skipped, post) = Default::default();
-        Self {
-            flows,
-            ledgers,
-            issuers,
-            errands,
-            horizon: (!is_new).then_some(now),
-            running,
-            running_errand,
-            skipped,
-            post,
-            saved_at: now.at,
-        }
+    pub fn new(general: General) -> Self {
+        Self { flows: Vec::new(), issuers: Vec::new(), general, running: None }
     }
 
     pub fn flow(&self, id: FlowId) -> Option<&OwnFlow> {
@@ -169,43 +60,42 @@ impl Books {
         self.flows.iter_mut().find(|flow| flow.id == id)
     }
 
-    pub fn ledger(&self, id: FlowId) -> Option<&Ledger> {
-        self.ledgers.iter().find(|ledger| ledger.flow == id)
+    /// It takes the place of any other in its slot, which is returned.
+    pub fn put_flow(&mut self, flow: OwnFlow) -> Option<OwnFlow> {
+        let former = self.flows.iter().position(|it| it.slot == flow.slot).map(|index| self.flows.remove(index));
+        let place = self.flows.partition_point(|it| (it.begun_at, it.slot) < (flow.begun_at, flow.slot));
+        self.flows.reserve_exact(1);
+        self.flows.insert(place, flow);
+        former
     }
 
-    /// Begins one if need be. That may push out the ledger that has been unchanged for longest.
-    pub fn ledger_mut(&mut self, flow: FlowId, now: Stamp) -> &mut Ledger {
-        let known = self.ledgers.iter().position(|ledger| ledger.flow == flow).map(|index| self.ledgers.remove(index));
-        let new = Ledger { flow, tally: Tally::default(), horizon: self.horizon, changed_at: 0, run_below: 0 };
-        let idle = self.ledgers.iter().position(|it| self.running.is_none_or(|task| task.flow != it.flow));
-        if let Some(index) = idle.filter(|_| self.ledgers.len() >= MOST_LEDGERS) {
-            let changed_at = self.ledgers.remove(index).changed_at;
-            self.horizon = Some(Stamp::first_hand(self.horizon.map_or(changed_at, |it| it.at.max(changed_at))));
-        }
-        self.ledgers.push_mut(Ledger { changed_at: now.at, ..known.unwrap_or(new) })
+    /// The most ranges in each of a flow's sets. The flows that are busy share the memory.
+    pub fn most_ranges(&self) -> usize {
+        (96 / self.flows.iter().filter(|it| !it.is_over()).count().max(1)).clamp(4, 40)
     }
 
-    /// A task of this flow that is older may have run, though its ledger lacks it.
-    pub fn horizon_of(&self, flow: FlowId) -> Option<Stamp> {
-        self.ledger(flow).map_or(self.horizon, |ledger| ledger.horizon)
+    /// The same for the ledgers of each issuer.
+    pub fn most_ledgers(&self) -> usize {
+        (48 / self.issuers.len().max(1)).clamp(6, 16)
     }
 
-    /// The tasks of a flow that have had their turn, and have ended.
-    pub fn passed(&self, flow: FlowId) -> Ranges {
-        self.ledger(flow).map(|ledger| ledger.tally.arrived()).unwrap_or_default()
+    pub fn issuer(&self, node: NodeId) -> Issuer {
+        let shelved = self.issuers.iter().find(|it| it.node == node).and_then(|it| Issuer::from_bytes(&it.bytes).ok());
+        shelved.unwrap_or_else(|| Issuer::new(node, self.general.horizon))
     }
 
-    /// The running task has had its turn.
-    pub fn end_run(&mut self) {
-        self.running = None;
-        if let Some(errand) = self.running_errand.take() {
-            self.errands.retain(|it| it.name != errand.name);
-            self.errands.drain(..self.errands.len().saturating_sub(MOST_ERRANDS - 1));
-            self.errands.push(errand);
-        }
+    /// Its own slot, or else a free one.
+    pub fn slot_of(&self, node: NodeId) -> Option<u8> {
+        let own = self.issuers.iter().find(|it| it.node == node).map(|it| it.slot);
+        own.or_else(|| (0..SLOTS).find(|slot| self.issuers.iter().all(|it| it.slot != *slot)))
     }
 
-    pub fn issuer(&self, node: NodeId) -> Option<&Issuer> {
-        self.issuers.iter().find(|issuer| issuer.node == node)
+    pub fn shelve(&mut self, slot: u8, issuer: &Issuer, is_unsaved: bool) {
+        let (node, has_unread_skips) = (issuer.node, issuer.has_unread_skips());
+        self.running = issuer.running.or(self.running.filter(|task| task.flow.source != node));
+        self.issuers.retain(|it| it.slot != slot);
+        let place = self.issuers.partition_point(|it| it.slot < slot);
+        self.issuers
+            .insert(place, Shelved { slot, node, bytes: issuer.to_bytes().into(), has_unread_skips, is_unsaved });
     }
 }

@@ -12,13 +12,16 @@ use embermesh_wire::control::Control;
 use embermesh_wire::piece::{NO_SHARE, Travel};
 use embermesh_wire::{Answer, Offer, Patience, Purpose, Query, Queue, Reason, Record, RunHeader, RunWriter, Terms};
 
-use crate::books::{Books, OwnFlow};
+use crate::books::Books;
+use crate::flow::OwnFlow;
 use crate::outbox::{Outbox, head};
 use crate::store::{Message, Store};
 
 /// The bodies in one run. A lane holds a few runs in memory.
 const RUN_BYTES: usize = 400;
 const MOST_IN_A_RUN: usize = 16;
+/// What a signature adds to an alert's body.
+const SIGNED_BYTES: usize = 80;
 /// The most pieces that are offered or sent, and have had no answer.
 const WINDOW: u64 = 64;
 const MOST_RANGES: usize = 16;
@@ -180,15 +183,14 @@ impl Giver {
         prospect: &Prospect,
         out: &mut Vec<u8>,
     ) {
-        self.exchanges.retain(|it| store.books.flow(it.id).is_some());
+        self.exchanges.retain(|it| store.books.flow(it.id).is_some_and(|flow| !flow.open.is_empty()));
         let flows = store.books.flows.iter().rev().filter(|it| lane_of(it.id.class) == lane);
         for id in Vec::from_iter(flows.map(|it| it.id)) {
-            if out.is_empty() {
-                self.serve(id, store, outbox, prospect, out);
-            }
+            while out.is_empty() && self.serve(id, store, outbox, prospect, out).is_some() {}
         }
     }
 
+    /// `None` if the flow has nothing to say.
     fn serve<F: NorFlash>(
         &mut self,
         id: FlowId,
@@ -197,10 +199,12 @@ impl Giver {
         prospect: &Prospect,
         out: &mut Vec<u8>,
     ) -> Option<()> {
+        let most_ranges = store.books.most_ranges();
         let (now, flow, has_route) = (store.now(), store.books.flow_mut(id)?, (prospect.has_route)(id));
         if self.exchange(id).is_none() && !flow.stored.is_empty() {
             let (open, wanted, taken, refusals, silent_since, queries, patience, has_resent) = Default::default();
             let (rests_until, sent_at) = (now, now);
+            self.exchanges.reserve_exact(1);
             self.exchanges.push(Exchange {
                 id,
                 open,
@@ -219,8 +223,11 @@ impl Giver {
         let (exchange, progress) = (self.exchange(id)?, outbox.progress(flow));
         let sendable = flow.stored.without(&progress.too_old);
         exchange.take_back(&Ranges::from(0..flow.next).without(&sendable));
-        if exchange.query_at(flow, has_route) <= now {
-            let pieces = exchange.unconfirmed(flow).split_lowest(MOST_RANGES);
+        // The gaps that kept out the rest of a receipt have closed.
+        let has_caught_up = flow.is_behind && 2 * flow.open.iter().len() <= most_ranges;
+        if has_caught_up || exchange.query_at(flow, has_route) <= now {
+            flow.is_behind &= !has_caught_up;
+            let pieces = exchange.unconfirmed(flow).split_lowest(MOST_RANGES.min(most_ranges - 1));
             exchange.silent_since = (!pieces.is_empty()).then_some(now);
             if !pieces.is_empty() {
                 (exchange.queries, exchange.patience) = (exchange.queries.saturating_add(1), Patience::NONE);
@@ -255,10 +262,19 @@ impl Giver {
         let depth = if is_first { 1 } else { flow.resends.saturating_add(1).min(NO_SHARE - 1) };
         let messages = read_run(store, id, &mut pieces);
         exchange.wanted.subtract(&pieces);
-        exchange.open.add(&pieces);
         progress.unsent_from = progress.unsent_from.max(pieces.last()? + 1);
-        let age_ms = |message: &Message| store.clock.age(message.stamp()).most;
-        let left_ms = messages.iter().map(|it| u64::from(it.lifetime_ms()).saturating_sub(age_ms(it))).min()?;
+        let sent = Ranges::from_iter(messages.iter().map(|it| it.id.seq));
+        exchange.open.add(&sent);
+        // The others need no giving, and the next sweep finds out why.
+        pieces.subtract(&sent);
+        exchange.open.subtract(&pieces);
+        exchange.taken.add(&pieces);
+        store.books.flow_mut(id).into_iter().for_each(|flow| flow.needs_sweep |= flow.is_exact && !pieces.is_empty());
+        let age_ms = |message: &Message| message.age(&store.clock).most;
+        let Some(left_ms) = messages.iter().map(|it| u64::from(it.lifetime_ms()).saturating_sub(age_ms(it))).min()
+        else {
+            return Some(());
+        };
         let waited = (prospect.frame * FRAMES_WAITED).min(Duration::from_millis(left_ms) / LIFETIME_PARTS);
         // A backlog's receipts free its flash, and may have to come back in one pass.
         let can_wait = id.class == Class::Reading && is_first && has_route && messages.len() < MOST_IN_A_RUN / 2;
@@ -280,14 +296,17 @@ impl Giver {
     }
 }
 
-/// Cuts `pieces` down to their first few, and reads those in order. One that damage has taken is left out.
+/// Cuts `pieces` down to their first few, and reads those in order. One that has ended or is damaged is left out.
 fn read_run<F: NorFlash>(store: &mut Store<F>, id: FlowId, pieces: &mut Ranges) -> Vec<Message> {
     let mut messages = Vec::<Message>::new();
-    *pieces = pieces.iter().flatten().take(MOST_IN_A_RUN).collect();
-    store.each_message(&mut |message, _| {
-        if message.id.flow == id && pieces.contains(message.id.seq) {
+    store.each_message(&mut |message, clock| {
+        let age = message.age(clock);
+        let is_alive = if age.guessed { age.least } else { age.most } < message.lifetime_ms().into();
+        if message.id.flow == id && pieces.contains(message.id.seq) && is_alive {
             messages.insert(messages.partition_point(|it| it.id.seq < message.id.seq), message);
-            while messages.len() > 1 && messages.iter().map(|it| it.body.len()).sum::<usize>() > RUN_BYTES {
+            let weight = |it: &Message| it.body.len() + it.timing.map_or(0, |_| SIGNED_BYTES);
+            let bytes = |messages: &[Message]| messages.iter().map(weight).sum::<usize>();
+            while messages.len() > MOST_IN_A_RUN || messages.len() > 1 && bytes(&messages) > RUN_BYTES {
                 messages.pop().into_iter().for_each(|last| pieces.remove(last.id.seq..u64::MAX));
             }
         }
@@ -314,5 +333,5 @@ fn write_piece<F: NorFlash>(
     let mut piece = keyring.make_piece(flow, seq, head, body, &mut sealed);
     // The leaf makes no mirror, so whoever is left alone with a piece may.
     piece.travel = Travel { hops: 1, depth, mirrors: (flow.class != Class::Control).into() };
-    run.push(piece, store.clock.age(message.stamp()), out);
+    run.push(piece, message.age(&store.clock), out);
 }

@@ -7,55 +7,45 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use embedded_storage::nor_flash::NorFlash;
-use embermesh_bundle::{Backoff, FlowId, Instant, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 use embermesh_clock::Stamp;
 use embermesh_hop::timing::NEVER;
 use embermesh_wire::Errand;
-use embermesh_wire::control::{Control, Holdup, Query, Trailing};
 use embermesh_wire::piece::Span;
 
 use crate::Event;
+use crate::errands::{self, is_repeat};
+use crate::holdups::{Held, Holdups, STALL};
+use crate::issuer::Issuer;
 use crate::log::Unwritten;
 use crate::outbox::Outbox;
 use crate::store::Store;
-use crate::turns::{Task, Turn, Word, is_repeat, may_have_run};
+use crate::turns::{Task, Turn, may_have_run};
 
 /// The memory of the tasks that wait, and about what each takes beside its body and its list.
-const WAITING_BYTES: usize = 3000;
+const WAITING_BYTES: usize = 3600;
 const TASK_BYTES: usize = 200;
-const MOST_SKIPS_UNREAD: usize = 4;
-const ASK_AGAIN_AFTER: Backoff = Backoff::from_secs(20, 640);
-/// A task that has waited so long has its issuer told what for.
-const NAMED_AFTER: Duration = Duration::from_secs(8);
-/// An issuer forgets that after a day, or with its disk.
-const NAMED_AGAIN_AFTER: Backoff = Backoff::from_secs(60, 3600);
-const STALL: Duration = Duration::from_secs(5);
+/// With so many ranges in an issuer's ledgers, its tasks wait until it has raised their floors. Skips have a little more room.
+const MOST_RANGES: usize = 320;
+const RANGES_FOR_SKIPS: usize = 16;
+const MOST_NEWS: usize = 32;
 
 /// What the leaf has yet to tell its parent.
 #[derive(Default)]
 pub struct News {
-    /// Their ledgers have changed.
-    pub flows: Vec<FlowId>,
+    /// Their ledgers have changed or been asked about, each from that number on.
+    pub flows: Vec<(FlowId, Seq)>,
     /// It has dropped these unrun.
     pub returned: Vec<MessageId>,
 }
 
-/// The question to the issuer of the first task that needs its word.
-struct Asking {
-    query: Query,
-    message: Option<MessageId>,
-    times: u8,
-    again_at: Instant,
-}
-
-/// What the issuer of a task that is held up has been told of that.
-struct Naming {
-    issuer: NodeId,
-    told: Holdup,
-    /// When it was last told, or else when the wait began.
-    since: Instant,
-    message: Option<MessageId>,
-    repeats: u8,
+impl News {
+    /// What does not fit is asked for again.
+    pub fn add(&mut self, flow: FlowId, first: Seq) {
+        let known = self.flows.extract_if(.., |(id, _)| *id == flow).map(|(_, first)| first).min();
+        self.flows.truncate(MOST_NEWS - 1);
+        self.flows.push((flow, known.map_or(first, |known| known.min(first))));
+    }
 }
 
 #[derive(Default)]
@@ -64,14 +54,12 @@ pub struct Inbox {
     waiting: Vec<Task>,
     /// The task that was running at the last reset, and whether the application has been told.
     interrupted: Option<(MessageId, bool)>,
-    asking: Option<Asking>,
-    word: Option<Word>,
-    naming: Option<Naming>,
+    pub holdups: Holdups,
     pub news: News,
 }
 
 fn weight(task: &Task) -> usize {
-    TASK_BYTES + task.body.len() + size_of::<Span>() * task.order.after.len()
+    TASK_BYTES + task.body.as_ref().map_or(0, Vec::len) + size_of::<Span>() * task.order.after.len()
 }
 
 impl Inbox {
@@ -85,9 +73,15 @@ impl Inbox {
         all.filter(|id| id.flow == flow).map(|id| id.seq).collect()
     }
 
-    /// How many small tasks to ask for. There is always room for one, since it may be what the others wait for.
-    pub fn room(&self) -> usize {
-        (WAITING_BYTES.saturating_sub(self.waiting.iter().map(weight).sum()) / TASK_BYTES).max(1)
+    /// How many small tasks of a flow to ask for, from `first` on. One that comes before all that wait always has room, since it
+    /// may be what they wait for.
+    pub fn room(&self, flow: FlowId, first: Option<Seq>) -> usize {
+        let follows = self.waiting.iter().any(|task| task.id.flow == flow && Some(task.id.seq) < first);
+        (WAITING_BYTES.saturating_sub(self.bytes()) / TASK_BYTES).max((!follows).into())
+    }
+
+    fn bytes(&self) -> usize {
+        self.waiting.iter().map(weight).sum()
     }
 
     /// Returns whether there was room. A task makes room by pushing out those that come after it.
@@ -106,12 +100,20 @@ impl Inbox {
         let place =
             self.waiting.iter().position(follows).unwrap_or(if is_issuers_first { 0 } else { self.waiting.len() });
         self.waiting.insert(place, task);
-        while self.waiting.len() > 1 && self.waiting.iter().map(weight).sum::<usize>() > WAITING_BYTES {
-            let last = self.waiting.pop().map(|last| last.id);
-            if last == Some(id) {
+        while self.waiting.len() > 1 && self.bytes() > WAITING_BYTES {
+            if let Some(held) = self.waiting.iter_mut().rfind(|task| task.is_held && task.body.is_some()) {
+                held.body = None;
+                continue;
+            }
+            // An issuer's first goes last, or issuers would push out each other's for ever.
+            let source = |index: usize| self.waiting[index].id.flow.source;
+            let later = (0..self.waiting.len()).rfind(|&index| (0..index).any(|it| source(it) == source(index)));
+            let own = || self.waiting.iter().position(|task| task.id == id);
+            let last = self.waiting.remove(later.or_else(own).unwrap_or(0)).id;
+            if last == id {
                 return false;
             }
-            self.news.returned.extend(last);
+            self.news.returned.push(last);
         }
         true
     }
@@ -129,35 +131,40 @@ impl Inbox {
         if store.books.running.is_some() {
             return Err(NEVER);
         }
-        let (mut index, mut deadline, mut first_held) = (0, NEVER, None);
+        let (mut index, mut deadline, mut held) = (0, NEVER, Vec::new());
         while let Some(task) = self.waiting.get(index) {
-            let id = task.id;
+            let (id, issuer) = (task.id, store.books.issuer(task.id.flow.source));
             let left_ms = u64::from(task.lifetime_ms).saturating_sub(store.clock.age(task.stamp).most);
-            match task.turn(&store.books, &store.clock, self.word.as_ref()) {
-                Turn::Runs => return Ok(index),
+            let itself = Ranges::from(id.seq..id.seq + 1);
+            let wait = match task.turn(&issuer, &store.clock, self.holdups.word_of(issuer.node)) {
+                // `expired` would tell the operator that the errand has not run.
+                Turn::Runs if task.errand.is_some_and(|errand| is_repeat(store, id, errand, 0)) => {
+                    self.skip(store, id.flow, &itself, true).err().map(|_| None)
+                }
+                Turn::Runs if !has_room(store, task, issuer) => Some(None),
+                Turn::Runs if task.body.is_some() => return Ok(index),
+                Turn::Runs => {
+                    self.give_back(|task| task.id.flow.source == id.flow.source && task.body.is_none());
+                    None
+                }
                 Turn::Skips { flow, tasks, is_in_doubt } => {
-                    self.skip(store, flow, &tasks, is_in_doubt).map_err(|_| now + STALL)?;
-                    (index, first_held) = (0, None);
+                    self.skip(store, flow, &tasks, is_in_doubt).err().map(|_| None)
                 }
-                Turn::HasEnded => {
-                    let ended =
-                        store.amend(|books, now| books.ledger_mut(id.flow, now).tally.in_doubt.insert_one(id.seq));
-                    ended.map_err(|_| now + STALL)?;
-                    self.waiting.remove(index);
-                    self.news.flows.push(id.flow);
-                    (index, first_held) = (0, None);
-                }
-                Turn::Waits { flow, tasks, most, needs_word } => {
-                    deadline = deadline.min(now + most.min(Duration::from_millis(left_ms)));
-                    first_held.get_or_insert((id, flow, tasks, needs_word));
-                    index += 1;
-                }
-            }
+                Turn::HasEnded => self.pass(store, id.flow, &itself, true, false).err().map(|_| None),
+                Turn::Waits { flow, tasks, most, needs_word } => Some(Some((flow, tasks, most, needs_word))),
+            };
+            let Some(wait) = wait else {
+                (index, held) = (0, Vec::new());
+                continue;
+            };
+            // One that the books have no room for is named like any other.
+            let (flow, blocking, most, needs_word) = wait.unwrap_or((id.flow, itself, STALL, false));
+            deadline = deadline.min(now + most.min(Duration::from_millis(left_ms)));
+            held.push(Held { task: id, start: flow.epoch, blocking, needs_word });
+            self.waiting[index].is_held = true;
+            index += 1;
         }
-        let asks_at =
-            first_held.as_ref().filter(|held| held.3).map_or(NEVER, |held| self.ask_issuer(store, outbox, held.0.flow));
-        let names_at = self.name_blockers(store, outbox, first_held.map(|(id, flow, tasks, _)| (id, flow, tasks)));
-        Err(deadline.min(asks_at).min(names_at))
+        Err(deadline.min(self.holdups.review(store, outbox, &held)))
     }
 
     pub fn poll_event<F: NorFlash>(&mut self, store: &mut Store<F>, outbox: &mut Outbox) -> Option<Event> {
@@ -170,19 +177,15 @@ impl Inbox {
             None => self.interrupted = None,
         }
         let next = self.review(store, outbox);
-        if let Some((flow, tasks)) = store.books.skipped.first_mut() {
-            let (flow, range) = (*flow, tasks.split_lowest(1).iter().next());
-            store.books.skipped.retain(|(_, tasks)| !tasks.is_empty());
-            store.save_later();
-            return range.map(|range| Event::Skipped {
-                first: MessageId { flow, seq: range.start },
-                count: range.end - range.start,
-            });
+        if let Some(skip) = next_skip(store) {
+            return Some(skip);
         }
         let index = next.ok()?;
-        store.amend(|books, now| self.waiting[index].begin(books, now)).ok()?;
+        let task = &self.waiting[index];
+        let left_ms = u64::from(task.lifetime_ms).saturating_sub(store.clock.age(task.stamp).least);
+        store.amend_issuer(task.id.flow.source, |issuer, now| task.begin(issuer, now, left_ms)).ok()?;
         let Task { id, body, .. } = self.waiting.remove(index);
-        Some(Event::Task { id, body })
+        Some(Event::Task { id, body: body? })
     }
 
     /// The running task is over.
@@ -192,17 +195,17 @@ impl Inbox {
         MessageId { flow, seq }: MessageId,
         is_in_doubt: bool,
     ) -> Result<(), Unwritten> {
-        store.amend(|books, now| {
-            books.end_run();
-            let tally = &mut books.ledger_mut(flow, now).tally;
+        store.amend_issuer(flow.source, |issuer, now| {
+            issuer.end_run();
+            let tally = &mut issuer.ledger_mut(flow.epoch, now).tally;
             if is_in_doubt { &mut tally.in_doubt } else { &mut tally.delivered }.insert_one(seq);
         })?;
-        self.news.flows.push(flow);
+        self.news.add(flow, seq);
         Ok(())
     }
 
     pub fn disclaim<F: NorFlash>(&mut self, store: &mut Store<F>, task: MessageId) -> Result<(), Unwritten> {
-        store.amend(|books, _| (books.running, books.running_errand) = (None, None))?;
+        store.amend_issuer(task.flow.source, |issuer, _| (issuer.running, issuer.running_errand) = (None, None))?;
         self.news.returned.push(task);
         self.interrupted = None;
         Ok(())
@@ -217,7 +220,8 @@ impl Inbox {
         asked: Stamp,
     ) -> Result<(), Unwritten> {
         for (span, index) in spans.iter().zip(0usize..) {
-            let mut tasks = Ranges::from(span.pieces()).without(&store.books.passed(flow));
+            let issuer = store.books.issuer(flow.source);
+            let mut tasks = Ranges::from(span.pieces()).without(&issuer.passed(flow.epoch));
             store
                 .books
                 .running
@@ -227,21 +231,13 @@ impl Inbox {
             let (first, ago_ms) =
                 (MessageId { flow, seq: span.first }, store.clock.age(asked).most + u64::from(span.oldest_s) * 1000);
             let mut of_span = errands.iter().filter(|(at, _)| usize::from(*at) == index);
-            let is_in_doubt = may_have_run(&store.books, &store.clock, flow, asked, span.oldest_s)
-                || of_span.any(|&(_, errand)| is_repeat(&store.books, &store.clock, first, errand, ago_ms));
+            let is_in_doubt = may_have_run(issuer.horizon_of(flow.epoch), &store.clock, asked, span.oldest_s)
+                || of_span.any(|&(_, errand)| is_repeat(store, first, errand, ago_ms));
             if !tasks.is_empty() {
                 self.skip(store, flow, &tasks, is_in_doubt)?;
             }
         }
         Ok(())
-    }
-
-    pub fn hear_word(&mut self, word: Word) {
-        // A word that was given to an earlier start may be older than an erasure.
-        if self.asking.as_ref().is_some_and(|it| (it.query.flow, it.query.start) == (word.query.flow, word.query.start))
-        {
-            self.word = Some(word);
-        }
     }
 
     fn skip<F: NorFlash>(
@@ -251,88 +247,56 @@ impl Inbox {
         tasks: &Ranges,
         is_in_doubt: bool,
     ) -> Result<(), Unwritten> {
-        store.amend(|books, now| {
-            let tally = &mut books.ledger_mut(flow, now).tally;
-            if is_in_doubt { &mut tally.in_doubt } else { &mut tally.expired }.add(tasks);
-            match books.skipped.last_mut().filter(|(last, _)| *last == flow) {
-                Some((_, unread)) => unread.add(tasks),
-                None => books.skipped.push((flow, tasks.clone())),
-            }
-            books.skipped.drain(..books.skipped.len().saturating_sub(MOST_SKIPS_UNREAD));
-        })?;
-        self.waiting.retain(|task| task.id.flow != flow || !tasks.contains(task.id.seq));
-        self.news.flows.push(flow);
-        Ok(())
+        self.pass(store, flow, tasks, is_in_doubt, true)
     }
 
-    fn ask_issuer<F: NorFlash>(&mut self, store: &mut Store<F>, outbox: &mut Outbox, flow: FlowId) -> Instant {
-        let (now, horizon) = (store.now(), store.books.horizon_of(flow));
-        let ago_ms = |then| store.clock.ages_together(then, store.clock.stamp(Default::default())).0.least;
-        let last_run = store.books.issuer(flow.source).map(|it| it.start);
-        let query = Query {
-            flow,
-            tasks: self.here(store, flow),
-            start: store.epoch,
-            last_run,
-            loss: horizon.map(|it| (it.at, ago_ms(it))),
-        };
-        let is_same = |it: &Asking| {
-            (it.query.flow, it.query.last_run) == (flow, last_run) && it.query.tasks.first() >= query.tasks.first()
-        };
-        let last = self.asking.take();
-        let message = last.as_ref().and_then(|it| it.message);
-        let (mut times, mut again_at) = last.filter(is_same).map_or((0, now), |it| (it.times, it.again_at));
-        let mut asked = None;
-        if again_at <= now {
-            let question =
-                Control::Vouch { query: query.clone(), can_wait: Trailing(Some(true)), runs: Trailing(None) };
-            asked = outbox.ask(store, flow.source, message, &question);
-            again_at = now + if asked.is_some() { ASK_AGAIN_AFTER.wait(times) } else { STALL };
-            times = times.saturating_add(asked.is_some().into());
-        }
-        self.asking = Some(Asking { query, message: asked.or(message), times, again_at });
-        again_at
-    }
-
-    /// Tells an issuer which tasks hold up its others, so that an operator can cancel them, and when none do any longer.
-    fn name_blockers<F: NorFlash>(
+    /// Records that these tasks will never run. If it `tells` the application, that outlasts a reset.
+    fn pass<F: NorFlash>(
         &mut self,
         store: &mut Store<F>,
-        outbox: &mut Outbox,
-        held: Option<(MessageId, FlowId, Ranges)>,
-    ) -> Instant {
-        let now = store.now();
-        let is_over = |naming: &mut Naming| held.as_ref().is_none_or(|it| it.0.flow.source != naming.issuer);
-        if let Some(naming) = self.naming.take_if(is_over).filter(|it| !it.told.is_empty()) {
-            outbox.ask(store, naming.issuer, None, &Control::HeldUp(Holdup::default()));
+        flow: FlowId,
+        tasks: &Ranges,
+        is_in_doubt: bool,
+        tells: bool,
+    ) -> Result<(), Unwritten> {
+        let issuer = store.books.issuer(flow.source);
+        // The first gap may be what holds the floor down.
+        let is_first_gap = || tasks.first().is_some_and(|first| issuer.passed(flow.epoch).covers(0..first));
+        if issuer.ranges() >= MOST_RANGES + RANGES_FOR_SKIPS * (1 + usize::from(is_first_gap())) {
+            return Err(Unwritten::Full);
         }
-        let Some((task, flow, tasks)) = held else { return NEVER };
-        let span = |range: core::ops::Range<u64>| {
-            let messages = u16::try_from(range.end - range.start).unwrap_or(u16::MAX);
-            Span { epoch: Some(flow.epoch), first: range.start, messages, pieces_each: 1, ends_in_s: 0, oldest_s: 0 }
-        };
-        let last = self.here(store, task.flow).last().unwrap_or(task.seq);
-        let holdup =
-            Holdup { blocking: tasks.iter().take(8).map(span).collect(), waiting: [(task.flow.epoch, last)].into() };
-        let issuer = task.flow.source;
-        let naming = self.naming.get_or_insert(Naming {
-            issuer,
-            told: Holdup::default(),
-            since: now,
-            message: None,
-            repeats: 0,
-        });
-        let due =
-            |it: &Naming| it.since + if it.told == holdup { NAMED_AGAIN_AFTER.wait(it.repeats) } else { NAMED_AFTER };
-        if due(naming) <= now {
-            let is_repeat = naming.told == holdup;
-            let last = naming.message.filter(|_| is_repeat);
-            naming.since = now;
-            if let Some(message) = outbox.ask(store, issuer, last, &Control::HeldUp(holdup.clone())) {
-                naming.repeats = if is_repeat { naming.repeats.saturating_add(1) } else { 0 };
-                (naming.told, naming.message) = (holdup.clone(), Some(message));
-            }
-        }
-        due(naming)
+        drop(issuer);
+        store.amend_issuer(flow.source, |issuer, now| {
+            let ledger = issuer.ledger_mut(flow.epoch, now);
+            if is_in_doubt { &mut ledger.tally.in_doubt } else { &mut ledger.tally.expired }.add(tasks);
+            tells.then(|| ledger.skipped.add(tasks));
+        })?;
+        self.waiting.retain(|task| task.id.flow != flow || !tasks.contains(task.id.seq));
+        self.news.add(flow, tasks.first().unwrap_or(0));
+        Ok(())
     }
+}
+
+/// Whether its issuer's books can take a task whose turn has come.
+fn has_room<F: NorFlash>(store: &mut Store<F>, task: &Task, mut issuer: Issuer) -> bool {
+    issuer
+        .ledgers
+        .iter_mut()
+        .filter(|it| it.start == task.id.flow.epoch)
+        .for_each(|it| it.tally.raise_floor(task.floor));
+    issuer.ranges() < MOST_RANGES
+        && store.books.slot_of(issuer.node).is_some()
+        && (task.errand.is_none() || errands::make_room(store, &issuer).is_ok())
+}
+
+/// The next tasks of which the application has yet to hear that they will never run.
+fn next_skip<F: NorFlash>(store: &mut Store<F>) -> Option<Event> {
+    let (slot, source) = store.books.issuers.iter().find(|it| it.has_unread_skips).map(|it| (it.slot, it.node))?;
+    let mut issuer = store.books.issuer(source);
+    let ledger = issuer.ledgers.iter_mut().find(|it| !it.skipped.is_empty())?;
+    let range = ledger.skipped.split_lowest(1).iter().next()?;
+    let flow = FlowId { destination: store.me(), source, class: Class::Task, epoch: ledger.start };
+    store.books.shelve(slot, &issuer, true);
+    store.save_later();
+    Some(Event::Skipped { first: MessageId { flow, seq: range.start }, count: range.end - range.start })
 }

@@ -14,15 +14,23 @@
 extern crate alloc;
 
 mod books;
+mod decrees;
+mod errands;
+mod flow;
 mod giving;
+mod holdups;
 mod inbox;
+mod issuer;
 pub mod kiss;
 mod log;
+mod medium;
 mod meeting;
 mod outbox;
+mod released;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod store;
+mod sweep;
 mod taking;
 mod turns;
 mod uplink;
@@ -52,6 +60,8 @@ use self::uplink::{Heard, Uplink};
 
 /// The longest reading, alert or task.
 pub const MAX_BODY_BYTES: usize = embermesh_bundle::LEAFS_BODY_BYTES;
+/// The heap that a leaf needs in a fleet of up to twelve posts, whatever waits and however large its flash.
+pub const HEAP_BYTES: usize = 64 << 10;
 /// A task then comes within the 30 s that a node would have it in.
 pub const USUAL_PERIOD: Duration = Duration::from_secs(15);
 const LONGEST_PERIOD: Duration = Duration::from_secs(3600);
@@ -86,7 +96,7 @@ pub enum OpenError {
     BadConfig,
     #[error("the flash has fewer than six pages of 4 KiB, or six erase blocks if those are longer")]
     FlashTooSmall,
-    #[error("the flash cannot be written")]
+    #[error("the flash cannot be read or written")]
     Flash,
 }
 
@@ -154,19 +164,14 @@ impl<F: NorFlash> Leaf<F> {
             return Err(OpenError::FlashTooSmall);
         }
         let keyring = Keyring::new(credentials.clone()).standing_at(location);
-        let store = Store::open(log, keyring, Epoch::new(dice.random()), now).or(Err(OpenError::Flash))?;
+        let mut store = Store::open(log, keyring, Epoch::new(dice.random()), now).or(Err(OpenError::Flash))?;
+        let mut outbox = Outbox::default();
+        outbox.sweep(&mut store);
+        (!store.is_broken()).then_some(()).ok_or(OpenError::Flash)?;
         let inbox = Inbox::new(store.books.running);
         let mut uplink = Box::new(Uplink::new(credentials, radio, period, dice, now));
         store.was_blank.then(|| uplink.take_gift());
-        Ok(Self {
-            store,
-            uplink,
-            meeting: None,
-            inbox,
-            outbox: Outbox::default(),
-            obeyed: Obeyed::default(),
-            deadline: now,
-        })
+        Ok(Self { store, uplink, meeting: None, inbox, outbox, obeyed: Obeyed::default(), deadline: now })
     }
 
     /// It is in flash when this returns its id. With no `post`, it goes to the nearest that a parent has told of.
@@ -237,7 +242,7 @@ impl<F: NorFlash> Leaf<F> {
         self.follow_clock();
         let Self { store, inbox, outbox, .. } = self;
         outbox.sweep(store);
-        let event = inbox.poll_event(store, outbox).or_else(|| outbox::next_report(store));
+        let event = inbox.poll_event(store, outbox).or_else(|| outbox.next_report(store));
         event.filter(|_| !store.is_broken())
     }
 
@@ -304,7 +309,7 @@ impl<F: NorFlash> Leaf<F> {
         self.store.is_broken()
     }
 
-    /// The numbers of the messages that it has in flash.
+    /// The numbers of the live messages that it has in flash. Among many gaps, the last range takes in those that have ended.
     pub fn holdings(&self) -> impl Iterator<Item = (FlowId, &Ranges)> {
         self.store.books.flows.iter().map(|flow| (flow.id, &flow.stored))
     }

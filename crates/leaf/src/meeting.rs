@@ -8,19 +8,19 @@ use embedded_storage::nor_flash::NorFlash;
 use embermesh_bundle::{FlowId, Instant, Malformed, NodeId, Ranges, Reader, Role, Wire};
 use embermesh_hop::lane::Lane;
 use embermesh_hop::timing::{NEVER, Timing};
-use embermesh_trust::{Certificate, Ruling};
+use embermesh_trust::Certificate;
 use embermesh_wire::{
     Card, Hello, Reason, Record, RunReader, SharedNotice, ShorthandHeard, ShorthandSent, Traits, leaf_takes,
 };
 
+use crate::decrees::MOST_POSTS;
 use crate::giving::{Giver, Prospect};
-use crate::outbox::{Outbox, conclude};
+use crate::outbox::Outbox;
 use crate::store::Store;
 use crate::taking::Taker;
 use crate::uplink::Wish;
 
 const MOST_QUEUED: usize = 12;
-const MOST_POSTS: usize = 16;
 /// Routes take a while to spread when a valley starts.
 const ROUTE_AWAITED_FOR: Duration = Duration::from_secs(8);
 /// A run that seems to have been on its way for longer, beyond one period, shows that the two clocks have drifted apart.
@@ -86,8 +86,7 @@ impl Meeting {
     }
 
     pub fn wish<F: NorFlash>(meeting: Option<&Self>, store: &Store<F>) -> Wish {
-        let mut open =
-            store.books.flows.iter().filter(|it| !it.open().is_empty() && store.keyring.is_post(it.id.destination));
+        let mut open = store.books.flows.iter().filter(|it| !it.open.is_empty() && store.can_answer(it.id.destination));
         let has_open = open.clone().next().is_some();
         let Some(Self { giver, posts, routed_at, .. }) = meeting else {
             return Wish { has_only_copy: has_open, has_open, is_discontent: false };
@@ -112,13 +111,15 @@ impl Meeting {
 
     /// Gives the parent the notices that are new, and the tasks that the leaf has dropped.
     pub fn tell_news<F: NorFlash>(&mut self, taker: &mut Taker<F>) {
-        let mut news = core::mem::take(&mut taker.inbox.news);
-        while let Some(flow) = news.flows.pop() {
-            news.flows.retain(|other| *other != flow);
-            self.queue_at(0, &taker.notice_of(flow));
+        // The rest waits for room, or some issuer would never have its notice.
+        while self.queue.len() < MOST_QUEUED
+            && let Some((flow, first)) = taker.inbox.news.flows.pop()
+        {
+            self.queue_at(0, &taker.notice_of(flow, first));
         }
-        while let Some(flow) = news.returned.first().map(|id| id.flow) {
-            let pieces: Ranges = news.returned.extract_if(.., |id| id.flow == flow).map(|id| id.seq).collect();
+        let returned = &mut taker.inbox.news.returned;
+        while let Some(flow) = returned.first().map(|id| id.flow) {
+            let pieces: Ranges = returned.extract_if(.., |id| id.flow == flow).map(|id| id.seq).collect();
             self.queue(&Record::Returned { flow, pieces });
         }
     }
@@ -209,17 +210,22 @@ impl Meeting {
             Record::Returned { flow, pieces } => self.giver.hear_returned(flow, &pieces, now),
             Record::Hold { queue, held } => self.giver.hear_hold(queue, held),
             Record::Notice(notice) if notice.0.flow.source == me => self.hear_notice(&notice, taker.store),
-            Record::Decree(decree) => {
-                if let Ruling::Revoke { node, .. } = decree.ruling {
-                    taker.inbox.give_back(|task| task.id.flow.source == node);
-                }
-                taker.store.hear_decree(*decree);
-                self.giver.begin_afresh();
-            }
+            Record::Decree(decree) => self.hear_of_posts(taker, |store| store.hear_decree(*decree)),
+            Record::Page { page, .. } => self.hear_of_posts(taker, |store| store.hear_page(&page)),
             _ => {}
         }
         self.stirred = [true; 2];
         Ok(())
+    }
+
+    fn hear_of_posts<F: NorFlash>(&mut self, taker: &mut Taker<F>, hear: impl FnOnce(&mut Store<F>)) {
+        let store = &mut *taker.store;
+        let before = Vec::from_iter(store.keyring.posts().into_iter().map(|it| (it, store.keyring.revoked_up_to(it))));
+        hear(store);
+        for (post, _) in before.into_iter().filter(|(post, up_to)| store.keyring.revoked_up_to(*post) != *up_to) {
+            taker.inbox.give_back(|task| task.id.flow.source == post);
+        }
+        self.giver.begin_afresh();
     }
 
     fn hear_hello<F: NorFlash>(&mut self, hello: &Hello, traits: Traits, store: &mut Store<F>) {
@@ -242,22 +248,20 @@ impl Meeting {
             (self.posts, self.routed_at) = (posts, now);
             self.giver.begin_afresh();
         }
-        let nearest = routes.iter().filter(|(post, _)| store.keyring.is_post(*post)).min_by_key(|(_, cost)| *cost);
-        if let Some(&(post, _)) = nearest.filter(|(post, _)| store.books.post != Some(*post)) {
-            store.books.post = Some(post);
-            store.save_later();
-        }
+        let nearest = routes.iter().filter(|(post, _)| store.can_answer(*post)).min_by_key(|(_, cost)| *cost);
+        nearest.into_iter().for_each(|&(post, _)| store.note_nearest(post));
     }
 
     fn hear_notice<F: NorFlash>(&mut self, notice: &SharedNotice, store: &mut Store<F>) {
         let (id, is_signed) = (notice.0.flow, notice.0.is_signed());
         let word = match store.books.flow(id) {
-            Some(flow) if flow.open().is_empty() => None,
+            Some(flow) if flow.open.is_empty() => None,
             Some(_) if is_signed => store.keyring.verify_notice(notice),
             Some(_) => store.keyring.take_in_person(notice, self.parent.node),
             None => None,
         };
-        if word.is_some_and(|word| notice.0.pending.is_some() || conclude(store, &word, false).is_ok()) {
+        let mut conclude = |tally| store.amend_flow(id, |flow, most| flow.conclude(tally, false, most));
+        if word.as_ref().is_some_and(|word| notice.0.pending.is_some() || conclude(word.tally()).is_ok()) {
             store.books.flow(id).into_iter().for_each(|flow| self.giver.hear_word(flow, store.now()));
             self.has_had_word = true;
         }

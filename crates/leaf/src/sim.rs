@@ -1,7 +1,8 @@
-//! A NOR flash in memory that can lose its power in the middle of any write or erase.
+//! A NOR flash in memory that can lose its power in the middle of any write or erase, and whose reads can fail.
 
 use alloc::vec;
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use embedded_storage::nor_flash::{
     ErrorType, NorFlash, NorFlashErrorKind, ReadNorFlash, check_erase, check_read, check_write,
@@ -19,11 +20,19 @@ pub struct SimFlash {
     pub erases: u64,
     /// The change of this number is torn, and all later ones fail.
     pub cut_at: Option<u64>,
+    /// How many reads have begun, and the numbers of those that fail.
+    pub reads: u64,
+    pub failing_reads: Range<u64>,
+    /// Every read of this byte fails, until it is erased.
+    pub unreadable: Option<usize>,
+    /// The bytes of the last write that was torn, until they are erased. They may read as if they were.
+    pub torn: Range<usize>,
 }
 
 impl SimFlash {
     pub fn erased(bytes: usize) -> Self {
-        Self { bytes: vec![0xff; bytes], changes: 0, erases: 0, cut_at: None }
+        let (changes, erases, cut_at, reads, failing_reads, unreadable, torn) = Default::default();
+        Self { bytes: vec![0xff; bytes], changes, erases, cut_at, reads, failing_reads, unreadable, torn }
     }
 
     /// As a leaf that has just been enrolled has it.
@@ -68,6 +77,12 @@ impl ReadNorFlash for SimFlash {
 
     fn read(&mut self, at: u32, bytes: &mut [u8]) -> Result<(), Self::Error> {
         check_read(self, at, bytes.len())?;
+        self.reads += 1;
+        let is_unreadable =
+            self.unreadable.is_some_and(|byte| (at as usize..at as usize + bytes.len()).contains(&byte));
+        if is_unreadable || self.failing_reads.contains(&(self.reads - 1)) {
+            return Err(NorFlashErrorKind::Other);
+        }
         bytes.copy_from_slice(&self.bytes[at as usize..][..bytes.len()]);
         Ok(())
     }
@@ -84,12 +99,19 @@ impl NorFlash for SimFlash {
     fn erase(&mut self, from: u32, to: u32) -> Result<(), Self::Error> {
         check_erase(self, from, to)?;
         self.erases += 1;
-        (from..to).step_by(Self::ERASE_SIZE).try_for_each(|at| self.change(at, &[0xff; Self::ERASE_SIZE]))
+        (from..to).step_by(Self::ERASE_SIZE).try_for_each(|at| self.change(at, &[0xff; Self::ERASE_SIZE]))?;
+        let erased = from as usize..to as usize;
+        self.unreadable.take_if(|byte| erased.contains(byte));
+        erased.contains(&self.torn.start).then(|| self.torn = 0..0);
+        Ok(())
     }
 
     fn write(&mut self, at: u32, bytes: &[u8]) -> Result<(), Self::Error> {
         check_write(self, at, bytes.len())?;
-        let is_erased = self.bytes[at as usize..][..bytes.len()].iter().all(|&byte| byte == 0xff);
+        let place = at as usize..at as usize + bytes.len();
+        let is_torn = place.start < self.torn.end && self.torn.start < place.end;
+        let is_erased = !is_torn && self.bytes[place.clone()].iter().all(|&byte| byte == 0xff);
+        (self.cut_at == Some(self.changes)).then(|| self.torn = place);
         assert!(is_erased || self.cut_at.is_some_and(|cut_at| cut_at < self.changes), "a word is written twice");
         self.change(at, bytes)
     }

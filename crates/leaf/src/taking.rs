@@ -4,7 +4,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use embedded_storage::nor_flash::NorFlash;
-use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Ranges, Seq};
 use embermesh_clock::Stamp;
 use embermesh_keyring::plain_body;
 use embermesh_wire::control::Control;
@@ -15,11 +15,12 @@ use embermesh_wire::{
 
 use crate::MAX_BODY_BYTES;
 use crate::inbox::Inbox;
-use crate::outbox::{Outbox, conclude, vouch};
+use crate::issuer::Issuer;
+use crate::outbox::{Outbox, vouch};
 use crate::store::Store;
 use crate::turns::{Task, Word};
 
-const MOST_CONTROL_FLOWS: usize = 4;
+const MOST_CONTROL_FLOWS: usize = 12;
 /// With three sets of this many ranges, a notice still fits a leaf's own message.
 const MOST_RANGES: usize = 24;
 
@@ -39,7 +40,7 @@ impl<F: NorFlash> Taker<'_, F> {
         let (flow, mut answer) = (offer.terms.flow, Answer { offered_bytes: offer.bytes, ..Answer::new(offer.terms) });
         let mut missing = offer.pieces.without(&self.inbox.here(self.store, flow));
         let settled = self.take_settled(flow, &mut missing);
-        answer.wanted = missing.iter().flatten().take(self.inbox.room()).collect();
+        answer.wanted = missing.iter().flatten().take(self.inbox.room(flow, missing.first())).collect();
         match missing.without(&answer.wanted) {
             rest if rest.is_empty() => answer.refuse(Reason::Needless, &settled),
             rest => answer.refuse(Reason::StoreFull, &rest),
@@ -82,8 +83,15 @@ impl<F: NorFlash> Taker<'_, F> {
         Ok(answer.refused.is_some().then_some(Record::Answer(answer)))
     }
 
-    pub fn notice_of(&self, flow: FlowId) -> Record {
-        self.as_record(self.sign(flow, self.tally(flow)))
+    /// One that cannot tell all tells of the tasks from `first` on, and of as many before them as fit.
+    pub fn notice_of(&self, flow: FlowId, first: Seq) -> Record {
+        let mut tally = self.tally(flow);
+        for set in [&mut tally.delivered, &mut tally.expired, &mut tally.in_doubt] {
+            let earlier = set.iter().take_while(|range| range.end <= first).count();
+            let excess = set.iter().len().saturating_sub(MOST_RANGES);
+            set.split_lowest(earlier.min(excess));
+        }
+        self.as_record(self.sign(flow, tally))
     }
 
     fn as_record(&self, notice: Notice) -> Record {
@@ -96,14 +104,24 @@ impl<F: NorFlash> Taker<'_, F> {
     }
 
     fn tally(&self, flow: FlowId) -> Tally {
-        let of_controls = || self.obeyed.0.iter().find(|(id, _)| *id == flow).map(|(_, tally)| tally);
-        self.store.books.ledger(flow).map(|ledger| &ledger.tally).or_else(of_controls).cloned().unwrap_or_default()
+        match flow.class {
+            Class::Task => self
+                .store
+                .books
+                .issuer(flow.source)
+                .ledgers
+                .into_iter()
+                .find(|it| it.start == flow.epoch)
+                .map(|it| it.tally),
+            _ => self.obeyed.0.iter().find(|(id, _)| *id == flow).map(|(_, tally)| tally.clone()),
+        }
+        .unwrap_or_default()
     }
 
     /// Takes out of `pieces` those that have an outcome, and has the parent told of it.
     fn take_settled(&mut self, flow: FlowId, pieces: &mut Ranges) -> Ranges {
         let settled = pieces.extract(&self.tally(flow).arrived());
-        self.inbox.news.flows.extend((!settled.is_empty()).then_some(flow));
+        settled.first().into_iter().for_each(|first| self.inbox.news.add(flow, first));
         settled
     }
 
@@ -126,7 +144,18 @@ impl<F: NorFlash> Taker<'_, F> {
         let (lifetime_ms, floor, retried_s) =
             (head.lifetime_ms, head.floor, head.retry.map(|retry| retry.booked_s_ago));
         self.inbox
-            .hold(Task { id, stamp, dated, lifetime_ms, floor, order: head.order?, retried_s, errand, body })
+            .hold(Task {
+                id,
+                stamp,
+                dated,
+                lifetime_ms,
+                floor,
+                order: head.order?,
+                retried_s,
+                errand,
+                body: Some(body),
+                is_held: false,
+            })
             .then_some(())
     }
 
@@ -137,7 +166,7 @@ impl<F: NorFlash> Taker<'_, F> {
         self.obeyed.0.retain(|(id, _)| *id != flow);
         self.obeyed.0.truncate(MOST_CONTROL_FLOWS - 1);
         self.obeyed.0.insert(0, (flow, tally.truncated(MOST_RANGES)));
-        self.inbox.news.flows.push(flow);
+        self.inbox.news.add(flow, seq);
     }
 
     /// `None` if it has to come again.
@@ -161,7 +190,8 @@ impl<F: NorFlash> Taker<'_, F> {
             Ok(Control::NameTasks { flow, pieces }) if is_from(flow) => {
                 let Tally { delivered, mut expired, mut in_doubt, .. } =
                     self.tally(flow).about(&pieces).truncated(MOST_RANGES / 2);
-                if !self.store.books.errands.is_empty() {
+                let books = &self.store.books;
+                if !books.issuer(sender).errands.is_empty() || !books.general.errands.is_empty() {
                     // Their errands went with the issuer's disk, so any of them may have been a repeat.
                     in_doubt.add(&core::mem::take(&mut expired));
                 }
@@ -170,16 +200,21 @@ impl<F: NorFlash> Taker<'_, F> {
             Ok(Control::Vouch { query, .. }) if is_to(query.flow) && query.tasks.iter().len() <= MOST_RANGES => {
                 vouch(self.store, query, sent)
             }
-            Ok(Control::Floor { flow, floor, .. }) if is_from(flow) && self.store.books.ledger(flow).is_some() => {
-                return self.store.amend(|books, now| books.ledger_mut(flow, now).tally.raise_floor(floor)).ok();
+            Ok(Control::Floor { flow, floor, .. })
+                if is_from(flow)
+                    && has_ledger(flow)
+                    && self.store.books.issuer(sender).ledger(flow.epoch).is_some() =>
+            {
+                let raise = |issuer: &mut Issuer, now| issuer.ledger_mut(flow.epoch, now).tally.raise_floor(floor);
+                return self.store.amend_issuer(sender, raise).ok();
             }
             Ok(Control::Vouched { query, voucher, hindsight }) if is_from(query.flow) => {
-                self.inbox.hear_word(Word { query, voucher, hindsight: hindsight.0.unwrap_or_default() });
+                self.inbox.holdups.hear_word(Word { query, voucher, hindsight: hindsight.0.unwrap_or_default() });
                 return Some(());
             }
             Ok(Control::Outcomes(notice)) if is_to(notice.0.flow) => {
                 let Some(word) = self.store.keyring.verify_notice(&notice) else { return Some(()) };
-                return conclude(self.store, &word, true).ok();
+                return self.outbox.hear_outcomes(self.store, &word).ok();
             }
             _ => return (!Control::is_of_a_later_release(body)).then_some(()),
         };

@@ -4,13 +4,14 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, MAX_LIFETIME, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Epoch, FlowId, MAX_LIFETIME, MessageId, Ranges};
 use embermesh_clock::{Age, Clock, Stamp};
 use embermesh_wire::Errand;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
 use embermesh_wire::piece::{Order, SKIP_MARGIN_MS};
 
-use crate::books::{Books, Issuer, SpentErrand};
+use crate::errands::{SpentErrand, name_of};
+use crate::issuer::Issuer;
 
 const STARTS_REMEMBERED: usize = 4;
 
@@ -26,7 +27,9 @@ pub struct Task {
     /// How long before it a first try can have been accepted, if it is a retry.
     pub retried_s: Option<u32>,
     pub errand: Option<Errand>,
-    pub body: Vec<u8>,
+    /// One that is held back may lose its body to another task, and is fetched again when its turn comes.
+    pub body: Option<Vec<u8>>,
+    pub is_held: bool,
 }
 
 /// An issuer's answer to the leaf's question.
@@ -55,41 +58,12 @@ pub enum Turn {
     },
 }
 
-/// Whether something that was accepted up to `earlier_s` before `stamp` may be older than what the books know of its flow.
-pub fn may_have_run(books: &Books, clock: &Clock, flow: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
-    let Some((horizon, age)) = books.horizon_of(flow).map(|horizon| clock.ages_together(horizon, stamp)) else {
-        return false;
-    };
+/// Whether something that was accepted up to `earlier_s` before `stamp` may be older than the `horizon`.
+pub fn may_have_run(horizon: Option<Stamp>, clock: &Clock, stamp: Stamp, earlier_s: u32) -> bool {
+    let Some((horizon, age)) = horizon.map(|horizon| clock.ages_together(horizon, stamp)) else { return false };
     // As on a node, a guess is good enough against a loss that is older than any lifetime.
     let age = Age { guessed: age.guessed && horizon.least <= MAX_LIFETIME.as_millis() as u64, ..age };
     !horizon.is_surely_older_than(age.plus(u64::from(earlier_s) * 1000))
-}
-
-/// Whether another task than `task` may have had its turn on the errand, as of `ago_ms` ago.
-pub fn is_repeat(books: &Books, clock: &Clock, task: MessageId, errand: Errand, ago_ms: u64) -> bool {
-    let spent =
-        books.running_errand.iter().chain(&books.errands).find(|it| it.name == name_of(task.flow.source, errand));
-    match errand {
-        Errand::Key { is_order, .. } => {
-            spent.is_some_and(|it| is_order || clock.steady_ms() < it.ends_at.saturating_add(ago_ms))
-        }
-        Errand::Booking { is_lost, .. } => {
-            let first = errand.first_booking(task.flow).unwrap_or(task);
-            let has_had_turn = |id: MessageId| {
-                books.ledger(id.flow).is_some_and(|it| it.tally.arrived().without(&it.tally.expired).contains(id.seq))
-            };
-            spent.is_some() || first != task && (is_lost || has_had_turn(first))
-        }
-    }
-}
-
-fn name_of(issuer: NodeId, errand: Errand) -> [u8; 8] {
-    let bytes = match errand {
-        Errand::Key { digest, .. } => (issuer, digest).to_bytes(),
-        Errand::Booking { epoch, seq, .. } => (issuer, (epoch, seq)).to_bytes(),
-    };
-    let hash = blake3::hash(&bytes);
-    core::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 impl Task {
@@ -99,23 +73,28 @@ impl Task {
         self.order.follows.iter().copied().chain(listed)
     }
 
-    pub fn turn(&self, books: &Books, clock: &Clock, word: Option<&Word>) -> Turn {
-        let (MessageId { flow, seq }, issuer) = (self.id, books.issuer(self.id.flow.source));
-        let word = word.filter(|it| it.query.flow == flow && it.query.tasks.contains(seq));
+    /// Its errand is not looked at.
+    pub fn turn(&self, issuer: &Issuer, clock: &Clock, word: Option<&Word>) -> Turn {
+        let (MessageId { flow, seq }, horizon) = (self.id, issuer.horizon_of(self.id.flow.epoch));
+        // A word says what is newer than the horizon that was asked about, and nothing of a later one.
+        let is_current = |query: &Query| query.loss.map(|(at, _)| at) >= horizon.map(|it| it.at);
+        let word = word.filter(|it| it.query.flow == flow && it.query.tasks.contains(seq) && is_current(&it.query));
         let of_start = |sets: &[(Epoch, Ranges)], start| -> Ranges {
             sets.iter().filter(|(epoch, _)| *epoch == start).flat_map(|(_, tasks)| tasks.iter()).collect()
         };
-        let since_loss = |start| word.map(|it| of_start(&it.voucher.since_loss, start)).unwrap_or_default();
-        let is_doubtful = may_have_run(books, clock, flow, self.dated, self.retried_s.unwrap_or(0))
+        let since_loss = |start| {
+            let word = word.filter(|it| it.query.loss.map(|(at, _)| at) >= issuer.horizon_of(start).map(|it| it.at));
+            word.map(|it| of_start(&it.voucher.since_loss, start)).unwrap_or_default()
+        };
+        let is_doubtful = may_have_run(horizon, clock, self.dated, self.retried_s.unwrap_or(0))
             && !since_loss(flow.epoch).contains(seq);
-        let last =
-            issuer.map(|it| it.start).filter(|&last| last != flow.epoch && self.earlier_starts().all(|it| it != last));
+        let last = issuer.last_run.filter(|&last| last != flow.epoch && self.earlier_starts().all(|it| it != last));
         let is_vouched =
-            word.is_some_and(|it| it.voucher.may_run.contains(seq) && it.query.last_run == issuer.map(|it| it.start));
+            word.is_some_and(|it| it.voucher.may_run.contains(seq) && it.query.last_run == issuer.last_run);
         let is_over = word.is_some_and(|it| it.hindsight.over.contains(seq));
-        let is_overtaken = books.ledger(flow).is_some_and(|it| seq < it.run_below)
+        let is_overtaken = issuer.ledger(flow.epoch).is_some_and(|it| seq < it.run_below)
             || last.is_some_and(|last| {
-                issuer.is_some_and(|it| it.earlier.contains(&flow.epoch))
+                issuer.earlier.contains(&flow.epoch)
                     || !is_vouched && word.is_some_and(|it| it.hindsight.later.contains(&last))
             });
         let itself = Ranges::from(seq..seq + 1);
@@ -128,7 +107,7 @@ impl Task {
         }
         for span in &self.order.after {
             let earlier = span.flow(flow);
-            let mut tasks = Ranges::from(span.pieces()).without(&books.passed(earlier));
+            let mut tasks = Ranges::from(span.pieces()).without(&issuer.passed(earlier.epoch));
             tasks.remove(0..if earlier == flow { self.floor } else { 0 });
             if let Some(word) = word.filter(|it| it.voucher.may_run.contains(seq)) {
                 // Their issuer has learnt since how the others ended.
@@ -137,7 +116,7 @@ impl Task {
             if tasks.is_empty() {
                 continue;
             }
-            let is_in_doubt = may_have_run(books, clock, earlier, self.dated, span.oldest_s)
+            let is_in_doubt = may_have_run(issuer.horizon_of(earlier.epoch), clock, self.dated, span.oldest_s)
                 && !tasks.without(&since_loss(earlier.epoch)).is_empty();
             return match (u64::from(span.ends_in_s) * 1000 + SKIP_MARGIN_MS).saturating_sub(clock.age(self.stamp).least)
             {
@@ -145,29 +124,23 @@ impl Task {
                 ms => Turn::Waits { flow: earlier, tasks, most: Duration::from_millis(ms), needs_word: is_in_doubt },
             };
         }
-        match self.errand.is_some_and(|errand| is_repeat(books, clock, self.id, errand, 0)) {
-            // `expired` would tell the operator that the errand has not run.
-            true => Turn::Skips { flow, tasks: itself, is_in_doubt: true },
-            false => Turn::Runs,
-        }
+        Turn::Runs
     }
 
-    /// Enters in the books that the application is about to be given it.
-    pub fn begin(&self, books: &mut Books, now: Stamp) {
+    /// Enters in the books that the application is about to be given it, with so much of its lifetime left.
+    pub fn begin(&self, issuer: &mut Issuer, now: Stamp, left_ms: u64) {
         let MessageId { flow, seq } = self.id;
-        let ledger = books.ledger_mut(flow, now);
+        let ledger = issuer.ledger_mut(flow.epoch, now);
         ledger.tally.raise_floor(self.floor);
-        (ledger.run_below, books.running) = (seq, Some(self.id));
-        if books.issuer(flow.source).is_none_or(|it| it.start != flow.epoch) {
-            let former =
-                books.issuers.iter().position(|it| it.node == flow.source).map(|index| books.issuers.remove(index));
-            let mut earlier = Vec::new();
-            for start in former.iter().map(|it| it.start).chain(self.earlier_starts()) {
+        (ledger.run_below, issuer.running) = (seq, Some(self.id));
+        if issuer.last_run != Some(flow.epoch) {
+            let earlier = &mut issuer.earlier;
+            earlier.clear();
+            for start in issuer.last_run.replace(flow.epoch).into_iter().chain(self.earlier_starts()) {
                 earlier.extend((earlier.len() < STARTS_REMEMBERED && !earlier.contains(&start)).then_some(start));
             }
-            books.issuers.push(Issuer { node: flow.source, start: flow.epoch, earlier });
         }
-        let ends_at = now.at + u64::from(self.lifetime_ms);
-        books.running_errand = self.errand.map(|errand| SpentErrand { name: name_of(flow.source, errand), ends_at });
+        issuer.running_errand =
+            self.errand.map(|errand| SpentErrand { name: name_of(flow.source, errand), at: now.at, left_ms });
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use embermesh_bundle::Role;
 use embermesh_leaf::sim::SimFlash;
-use embermesh_leaf::{Config, Event, Image, Instant, Leaf, MessageId, NodeId, OpenError, Radio, Refusal, USUAL_PERIOD};
+use embermesh_leaf::{
+    Config, Event, Image, Instant, Leaf, MessageId, NodeId, OpenError, Outcome, Radio, Refusal, USUAL_PERIOD,
+};
 use embermesh_trust::Authority;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -121,5 +123,89 @@ fn the_flash_of_0_7_0_opens_whole() {
         assert_eq!(held, Vec::from_iter(readings.chain([(2, 0), (2, 1)])), "cut at {cut_at}");
         let Some(Event::Interrupted { id }) = leaf.poll_event(Instant::ZERO) else { panic!("cut at {cut_at}") };
         assert_eq!(id.to_string(), "1-3-task-f95be89dfc01-3");
+    }
+}
+
+/// A flash with two pages of readings, and their ids.
+fn laden(config: &Config) -> (BTreeSet<MessageId>, SimFlash) {
+    let mut leaf = open(config, SimFlash::new(28 << 10), 0).unwrap();
+    let sent = (0..30).map(|_| leaf.send_reading(Instant::ZERO, None, MONTH, &[7; 200]).unwrap()).collect();
+    (sent, leaf.flash().clone())
+}
+
+#[test]
+fn no_run_of_failed_reads_loses_a_message() {
+    let config = config();
+    let (sent, whole) = laden(&config);
+    // Lifetimes that end make it move every page.
+    let work = |flash: &mut SimFlash| {
+        let mut leaf = Leaf::open(config.clone(), flash, [1; 32], Instant::ZERO).ok()?;
+        for now in (0..40).map(|turn| Instant::ZERO + Duration::from_secs(2 * turn)) {
+            _ = leaf.send_reading(now, None, Duration::from_secs(1), &[7; 512]);
+            while leaf.poll_event(now).is_some() {}
+        }
+        Some(leaf.is_broken())
+    };
+    let mut sound = whole.clone();
+    work(&mut sound);
+    let mut dice = ChaCha20Rng::seed_from_u64(1);
+    for count in [1, 2, 40, u64::MAX].repeat(100) {
+        // Half of them fall in the start.
+        let end = if dice.random() { sound.reads } else { whole.reads + 600 };
+        let first = dice.random_range(whole.reads..end);
+        let mut flash = SimFlash { failing_reads: first..first.saturating_add(count), ..whole.clone() };
+        let is_broken = work(&mut flash);
+        assert!(count > 40 || is_broken == Some(false), "{count} from {first}");
+        let leaf = open(&config, SimFlash { failing_reads: 0..0, ..flash }, 2).unwrap();
+        assert!(sent.is_subset(&held(&leaf)), "{count} from {first}");
+    }
+}
+
+#[test]
+fn a_word_that_decays_takes_at_most_its_own_message() {
+    let config = config();
+    let (sent, whole) = laden(&config);
+    for at in (0..whole.bytes.len()).step_by(8).filter(|at| whole.bytes[*at..at + 8] != [0xff; 8]) {
+        let mut flipped = whole.clone();
+        flipped.bytes[at] ^= 0x10;
+        for flash in [flipped, SimFlash { unreadable: Some(at), ..whole.clone() }] {
+            let leaf = open(&config, flash, 1).unwrap();
+            assert!(sent.difference(&held(&leaf)).count() <= 1, "at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_store_that_was_full_takes_readings_again_while_an_alert_waits() {
+    let (config, brief) = (config(), Duration::from_secs(20));
+    let mut leaf = open(&config, SimFlash::new(64 << 10), 0).unwrap();
+    let lifetimes = (0..).map(|number| if number % 20 == 0 { MONTH } else { brief });
+    let filled = lifetimes.map_while(|it| leaf.send_reading(Instant::ZERO, None, it, &[7; 40]).ok()).count();
+    leaf.send_alert(Instant::ZERO, None, MONTH, b"fire").unwrap();
+    let now = Instant::ZERO + 2 * brief;
+    while leaf.poll_event(now).is_some() {}
+    let again = std::iter::from_fn(|| leaf.send_reading(now, None, MONTH, &[7; 40]).ok()).count();
+    assert!(again > filled * 4 / 5, "it took {filled}, and then {again}");
+}
+
+#[test]
+fn mixed_lifetimes_are_each_reported_overdue_once_and_leave_room_for_an_alert() {
+    // The last end all at once, which is more than one sweep holds.
+    for (pairs, apart_s) in [(300, 30), (600, 0)] {
+        let (mut leaf, mut now) = (open(&config(), SimFlash::new(128 << 10), 0).unwrap(), Instant::ZERO);
+        let (mut brief, mut warned) = (Vec::new(), Vec::new());
+        for pair in 0..=pairs {
+            if pair < pairs {
+                leaf.send_reading(now, None, MONTH, b"41 C").unwrap();
+                brief.push(leaf.send_reading(now, None, Duration::from_secs(20), b"gust").unwrap().seq);
+            }
+            now += Duration::from_secs(if pair < pairs { apart_s } else { 30 });
+            while let Some(Event::Report { first, count, outcome }) = leaf.poll_event(now) {
+                assert_eq!(outcome, Outcome::Overdue);
+                warned.extend(first.seq..first.seq + count);
+            }
+        }
+        assert_eq!(warned, brief);
+        leaf.send_alert(now, None, MONTH, b"fire").unwrap();
     }
 }

@@ -47,7 +47,7 @@ static RECEIVED: Mutex<RefCell<VecDeque<u8>>> = Mutex::new(RefCell::new(VecDeque
 #[cortex_m_rt::entry]
 fn main() -> ! {
     // SAFETY: nothing has allocated yet, and nothing else uses the memory after the statics.
-    unsafe { HEAP.init(cortex_m_rt::heap_start() as usize, 40 << 10) };
+    unsafe { HEAP.init(cortex_m_rt::heap_start() as usize, embermesh_leaf::HEAP_BYTES) };
     let chip = pac::Peripherals::take().unwrap();
     Clocks::new(chip.CLOCK)
         .set_lfclk_src_external(nrf52840_hal::clocks::LfOscConfiguration::NoExternalNoBypass)

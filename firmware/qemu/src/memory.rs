@@ -1,10 +1,10 @@
 //! The heap, and how much of it and of the stack has ever been used. Both are painted at the start.
 
 use embedded_alloc::LlffHeap;
+use embermesh_leaf::HEAP_BYTES;
 
 use crate::host::print;
 
-const HEAP_BYTES: usize = 40 << 10;
 const PAINT: u32 = 0x5eed_1eaf;
 
 #[global_allocator]

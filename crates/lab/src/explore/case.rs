@@ -83,6 +83,12 @@ pub(super) enum Twist {
         leaf: NodeId,
         writes: u64,
     },
+    /// So many reads of its flash fail in a row, after so many more.
+    FailReads {
+        leaf: NodeId,
+        after: u64,
+        count: u64,
+    },
     Keys(KeyChange),
     /// A few bytes of its store go bad.
     Spoil {
@@ -301,7 +307,12 @@ impl Case {
                 Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
                 Twist::Keys(change) => locksmith.change(change, &self.workload, mesh, operator)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
-                Twist::CutPower { leaf, writes } => mesh.cut_power(leaf, writes)?,
+                Twist::CutPower { leaf, writes } => {
+                    mesh.with_flash(leaf, |it| it.cut_at = Some(it.changes + writes))?
+                }
+                Twist::FailReads { leaf, after, count } => {
+                    mesh.with_flash(leaf, |it| it.failing_reads = it.reads + after..it.reads + after + count)?
+                }
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
                 Twist::SpoilPages { .. } | Twist::RetryAll => {

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, DAY_S, Demand, QUIET_S, Twist, once};
+use super::keys::KeyChange;
 use crate::sim::Options;
 
 const POST: NodeId = NodeId(1);
@@ -24,17 +25,28 @@ struct Draw {
     case: Case,
     /// The nodes that are no leaves.
     relays: Vec<NodeId>,
+    /// Posts that have only the trunk.
+    distant: Vec<NodeId>,
     leaves: Vec<NodeId>,
 }
 
 pub(super) fn draw(seed: u64, tuning: Tuning) -> Case {
     let case = Case::empty(Options { tuning, ..Options::default() });
-    let mut draw = Draw { dice: ChaCha8Rng::seed_from_u64(seed), case, relays: Vec::new(), leaves: Vec::new() };
+    let mut draw = Draw {
+        dice: ChaCha8Rng::seed_from_u64(seed),
+        case,
+        relays: Vec::new(),
+        distant: Vec::new(),
+        leaves: Vec::new(),
+    };
     draw.case.heal_s = draw.pick(&[60.0, 120.0, 300.0]);
     draw.case.workload.seed = seed;
+    let is_tried = seed >= super::FIRST_TRIED_LEAF;
     draw.nodes();
+    is_tried.then(|| draw.distant_posts());
     draw.traffic();
     draw.faults();
+    is_tried.then(|| draw.trials());
     draw.contacts();
     let (duplicate, reorder) = (draw.pick(&[0.0, 0.0, 0.1]), draw.pick(&[0.0, 0.0, 0.1]));
     draw.case.mischief = Mischief { duplicate, reorder, most_lateness: Duration::from_millis(draw.pick(&[20, 1000])) };
@@ -66,6 +78,63 @@ impl Draw {
             let leaf = self.add(Role::Sensor, vec![0], flash_bytes);
             self.leaves.push(leaf);
             self.case.workload.leaves.insert(leaf);
+        }
+    }
+
+    /// Up to the brief's twelve, each of which tasks one leaf.
+    fn distant_posts(&mut self) {
+        let (leaf, end_s, at_s) = (self.pick(&self.leaves.clone()), self.case.workload.duration_s, self.moment());
+        let (are_together, bytes) = (self.dice.random_bool(0.5), self.pick(&[40, 40, 512]));
+        for _ in self.case.workload.posts().len()..self.pick(&[0, 0, 7, 12]) {
+            let (b, at_s) =
+                (self.add(Role::Post, vec![TRUNK], 4_000_000), if are_together { at_s } else { self.moment() });
+            self.distant.push(b);
+            self.case.workload.contacts.push(Contact { start_s: 0.0, end_s, a: POST, b, radio: TRUNK, loss: 0.0 });
+            self.case.workload.traffic.push(once(at_s, b, leaf, Class::Task, bytes));
+            self.case
+                .workload
+                .traffic
+                .extend(self.dice.random_bool(0.5).then(|| once(at_s, leaf, b, Class::Reading, 40)));
+        }
+    }
+
+    /// What a leaf meets over a season.
+    fn trials(&mut self) {
+        let (leaf, heal_s, posts) = (self.pick(&self.leaves.clone()), self.case.heal_s, self.case.workload.posts());
+        let modem = &self.case.workload.radios[0];
+        if modem.rate_bps >= PROMPT_FROM_BPS && modem.duty_cycle == 1.0 && self.dice.random_bool(0.5) {
+            let (count, post) = (self.pick(&[30, 150]), self.pick(&posts));
+            for (index, lifetime_s) in (0..).zip([DAY_S, self.pick(&[5.0, 20.0])]) {
+                let every_s = (heal_s / 2.0 / count as f64 * 1000.0).floor() / 1000.0;
+                let row = once(1.0 + f64::from(index) / 20.0, leaf, post, Class::Reading, 20);
+                self.case.workload.traffic.push(Traffic { lifetime_s, count, every_s, ..row });
+            }
+        }
+        for _ in 0..self.pick(&[0, 1, 4]) {
+            let (at_s, after, count) = (self.busy_moment(), self.pick(&[0, 1, 2, 9, 60]), self.pick(&[1, 1, 3, 1000]));
+            self.case.twists.push((at_s, Twist::FailReads { leaf, after, count }));
+        }
+        // A night off, and a reset soon after it.
+        if self.dice.random_bool(0.3) {
+            let (at_s, for_s) = (heal_s * 0.1, heal_s * 0.6);
+            let off = |at_s, for_s| Fault { at_s, node: leaf, kind: FaultKind::PowerLoss, for_s, value: 0.0 };
+            self.case.workload.faults.extend([off(at_s, for_s), off(at_s + for_s + 2.0, 0.2)]);
+            self.case
+                .workload
+                .traffic
+                .push(Traffic { lifetime_s: heal_s / 2.0, ..once(at_s + for_s + 1.0, leaf, POST, Class::Alert, 40) });
+        }
+        // What a lost disk sealed goes to the quarantine, which the checker would take for a loss.
+        let may_retire = self.case.workload.nodes.iter().all(|node| self.case.kept_its_disk(node.id));
+        let share = self.pick(&[0.0, 0.0, 0.3, 1.0]);
+        for node in posts.into_iter().chain([leaf]) {
+            if self.dice.random_bool(share) {
+                let mut times = [self.moment(), self.moment()];
+                times.sort_by(f64::total_cmp);
+                let at = POST;
+                let then = if may_retire { KeyChange::Retire { node, at } } else { KeyChange::Announce { node, at } };
+                self.case.twists.extend(times.into_iter().zip([KeyChange::Rotate(node), then].map(Twist::Keys)));
+            }
         }
     }
 
@@ -102,7 +171,7 @@ impl Draw {
     /// A leaf's flash can be erased, but nothing restores an older state of it. Only a leaf burns.
     fn faults(&mut self) {
         let kinds: Vec<FaultKind> = FaultKind::ALL.into_iter().filter(|_| self.dice.random_bool(0.4)).collect();
-        let all = [self.relays.clone(), self.leaves.clone()].concat();
+        let all = [self.relays.clone(), self.leaves.clone(), self.distant.clone()].concat();
         for _ in 0..self.pick(&[0, 1, 2, 4, 8]) {
             let (Some(&kind), node, at_s) = (kinds.choose(&mut self.dice), self.pick(&all), self.busy_moment()) else {
                 break;
@@ -159,7 +228,9 @@ impl Draw {
             traffic.iter().map(|row| row.count * (row.bytes + 200)).sum::<u64>() * relays.len() as u64 <= 30_000;
         let is_clean = self.case.workload.contacts.iter().all(|it| it.loss <= 0.1 || it.end_s - it.start_s < 60.0);
         let is_timely = modem.rate_bps >= PROMPT_FROM_BPS && modem.duty_cycle == 1.0 && is_light && is_clean;
-        self.case.demand = if is_timely { Demand::Promptly } else { Demand::Eventually };
+        // The checker does not know that a message waits for its announcement.
+        let changes_keys = self.case.twists.iter().any(|(_, twist)| matches!(twist, Twist::Keys(_)));
+        self.case.demand = if is_timely && !changes_keys { Demand::Promptly } else { Demand::Eventually };
     }
 
     fn add(&mut self, role: Role, radios: Vec<usize>, storage_bytes: u64) -> NodeId {

@@ -78,6 +78,8 @@ pub const FIRST_SECOND_DISK: u64 = 12_000_000_000;
 pub const FIRST_VALLEY: u64 = 13_000_000_000;
 /// The seeds from here on give small meshes with leaves.
 pub const FIRST_LEAF: u64 = 20_000_000_000;
+/// The seeds from here on add many posts, backlogs of mixed lifetimes, failed reads, rotations and nights off.
+pub const FIRST_TRIED_LEAF: u64 = 21_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

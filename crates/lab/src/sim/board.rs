@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use embermesh_api::status::Holding;
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Outcome, Ranges};
+use embermesh_heap::Account;
 use embermesh_leaf::sim::SimFlash;
-use embermesh_leaf::{Config, Event, Image, Leaf, Radio, Refusal, USUAL_PERIOD};
+use embermesh_leaf::{Config, Event, HEAP_BYTES, Image, Leaf, Radio, Refusal, USUAL_PERIOD};
 use embermesh_link::{RadioKind, RadioSpec};
 use embermesh_trust::Credentials;
 use embermesh_workload::{Node, Traffic};
@@ -55,6 +56,9 @@ enum State {
 #[derive(Default)]
 struct Firmware {
     is_down: bool,
+    /// What the leaf has allocated since its start.
+    memory: Option<Account>,
+    events: Vec<Event>,
     /// The next message of each row of traffic, by the microsecond at which it is due.
     upcoming: BinaryHeap<Reverse<(i64, Msg)>>,
     /// Alerts, and then readings.
@@ -111,9 +115,20 @@ impl Board {
         }
     }
 
+    pub fn events(&self) -> &[Event] {
+        &self.firmware.events
+    }
+
+    pub fn call(&mut self, world: &mut World, work: impl FnOnce(&mut Leaf<SimFlash>, Instant)) -> Result<(), Stuck> {
+        if let State::On(leaf, started_at) = &mut self.state {
+            work(leaf, Instant::ZERO + (world.now - *started_at));
+        }
+        self.run(world)
+    }
+
     /// What a start would find in its flash now.
     pub fn holdings(&mut self) -> Result<Vec<Holding>, Stuck> {
-        let flash = SimFlash { cut_at: None, ..self.flash().clone() };
+        let flash = SimFlash { cut_at: None, failing_reads: 0..0, ..self.flash().clone() };
         let leaf = Leaf::open(self.config.clone(), flash, [0; 32], Instant::ZERO).map_err(Spotlight::stuck)?;
         let holding = |(flow, held): (_, &Ranges)| Holding {
             flow,
@@ -136,7 +151,9 @@ impl Board {
                 let snapshot = self.flash().clone();
                 self.snapshots.insert(number, snapshot);
             }
-            Action::Restore(number) => self.flash().bytes = self.snapshots[&number].bytes.clone(),
+            Action::Restore(number) => {
+                (self.flash().bytes, self.flash().torn) = (self.snapshots[&number].bytes.clone(), 0..0)
+            }
             Action::Start => self.switch_on(world)?,
             Action::Pause | Action::Resume => self.is_paused = action == Action::Pause,
             Action::StopApplication | Action::StartApplication => {
@@ -153,7 +170,7 @@ impl Board {
             self.deaf_since.is_none() && !self.is_paused && self.ears.have_heard(0, datagram.len(), world.now);
         let (State::On(leaf, started_at), true) = (&mut self.state, is_heard) else { return Ok(()) };
         tracing::trace!(len = datagram.len(), "received");
-        leaf.handle_datagram(Instant::ZERO + (world.now - *started_at), datagram);
+        self.firmware.charge(|| leaf.handle_datagram(Instant::ZERO + (world.now - *started_at), datagram));
         self.run(world)
     }
 
@@ -167,13 +184,15 @@ impl Board {
         }
         let unsure = self.firmware.work(leaf, now, (self.id, &self.script), world);
         self.peak_bytes = self.peak_bytes.max(self.firmware.open.values().sum());
-        while let Some(datagram) = world.zero.and_then(|_| leaf.poll_transmit(now)) {
+        while let Some(datagram) = world.zero.and_then(|_| self.firmware.charge(|| leaf.poll_transmit(now))) {
             tracing::trace!(len = datagram.len(), "sent");
             let sent = Sent { at: world.elapsed(), channel: self.channel, from: self.id, to: None };
             world.sent.push(sent, &datagram);
             self.digest.add((sent.at.as_micros(), &datagram));
         }
-        if leaf.is_broken() {
+        if let Some(bytes) = self.firmware.memory.and_then(Account::peak_bytes).filter(|it| *it > HEAP_BYTES as u64) {
+            return Err(Spotlight::stuck(format!("it needs {bytes} bytes of heap")));
+        } else if leaf.is_broken() {
             return self.recover_from_cut(world, unsure);
         }
         let own = world.zero.map(|_| *started_at + (leaf.poll_deadline() - Instant::ZERO));
@@ -193,7 +212,7 @@ impl Board {
         }
     }
 
-    /// The power has failed in a write, and comes back at once. A message that was being written may have been accepted.
+    /// The power has failed in a write, or the flash in its reads, and it starts again at once. A message that was being written may have been accepted.
     fn recover_from_cut(
         &mut self,
         world: &mut World,
@@ -201,7 +220,7 @@ impl Board {
     ) -> Result<(), Stuck> {
         world.reopenings.push(Spotlight::current());
         self.switch_off(world);
-        self.flash().cut_at = None;
+        (self.flash().cut_at, self.flash().failing_reads) = (None, 0..0);
         self.switch_on(world)?;
         if let (Some((lane, before)), State::On(leaf, _)) = (unsure, &self.state)
             && let Some(&id) = stored_in(leaf).difference(&before).next()
@@ -215,7 +234,13 @@ impl Board {
         let (flash, seed) = (self.flash().clone(), world.dice.random());
         // A cut that falls in the start's own writes comes at the next write after them.
         let cut_in = flash.cut_at.map(|at| at.saturating_sub(flash.changes));
-        let opened = Leaf::open(self.config.clone(), SimFlash { cut_at: None, ..flash }, seed, Instant::ZERO);
+        let mut open = |flash| {
+            self.firmware.memory = Some(Account::open());
+            self.firmware.charge(|| Leaf::open(self.config.clone(), flash, seed, Instant::ZERO))
+        };
+        // Firmware tries again after a flash that would not be read.
+        let flash = SimFlash { cut_at: None, ..flash };
+        let opened = open(flash.clone()).or_else(|_| open(SimFlash { failing_reads: 0..0, ..flash }));
         let mut leaf = Box::new(opened.map_err(Spotlight::stuck)?);
         leaf.flash().cut_at = cut_in.map(|changes| leaf.flash().changes + changes);
         (self.state, self.ears.open_since) = (State::On(leaf, world.now), Some(world.now));
@@ -238,6 +263,13 @@ fn due(script: &Script, msg: Msg) -> Reverse<(i64, Msg)> {
 }
 
 impl Firmware {
+    fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
+        match self.memory {
+            Some(memory) => memory.charge(work),
+            None => work(),
+        }
+    }
+
     fn next_due(&self, world: &World) -> Option<Instant> {
         let &Reverse((micros, _)) = self.upcoming.peek()?;
         if micros < 0 { Some(Instant::ZERO) } else { Some(after(world.zero?, micros as f64 / 1e6)) }
@@ -256,7 +288,8 @@ impl Firmware {
         (id, script): (NodeId, &Script),
         world: &mut World,
     ) -> Option<(usize, BTreeSet<MessageId>)> {
-        while let Some(event) = (!self.is_down).then(|| leaf.poll_event(now))? {
+        while let Some(event) = (!self.is_down).then(|| self.charge(|| leaf.poll_event(now)))? {
+            self.events.push(event.clone());
             self.handle(event, leaf, now, (id, script), world);
         }
         while self.next_due(world).is_some_and(|at| at <= world.now) {
@@ -274,7 +307,8 @@ impl Firmware {
                     Duration::from_secs_f64(message.lifetime_s),
                 );
                 let send = if lane == 0 { Leaf::send_alert } else { Leaf::send_reading };
-                match send(leaf, now, post, lifetime, &script.payload(msg).bytes(0, message.bytes as usize)) {
+                let body = script.payload(msg).bytes(0, message.bytes as usize);
+                match self.charge(|| send(leaf, now, post, lifetime, &body)) {
                     Ok(accepted) => self.note_accepted(lane, accepted, (id, script), world),
                     Err(Refusal::Flash) => return Some((lane, before)),
                     Err(refusal) => {
@@ -319,12 +353,12 @@ impl Firmware {
                     None => world.log.note_unlabelled(world.now, id, body, task, 0),
                 }
                 self.last_task = Some(task);
-                return leaf.finish(now, task, None).unwrap_or_default();
+                return self.charge(|| leaf.finish(now, task, None)).unwrap_or_default();
             }
             Event::Interrupted { id: task } if self.last_task == Some(task) => {
-                return leaf.finish(now, task, None).unwrap_or_default();
+                return self.charge(|| leaf.finish(now, task, None)).unwrap_or_default();
             }
-            Event::Interrupted { id: task } => return leaf.disclaim(now, task).unwrap_or_default(),
+            Event::Interrupted { id: task } => return self.charge(|| leaf.disclaim(now, task)).unwrap_or_default(),
             Event::Skipped { first, count } => (first, count, EventKind::Skipped),
             Event::Report { first, count, outcome: Outcome::Delivered } => (first, count, EventKind::ReportDelivered),
             Event::Report { first, count, outcome: Outcome::Expired } => (first, count, EventKind::ReportExpired),

@@ -1,7 +1,7 @@
 //! The authority of a simulated fleet, and who has which keys.
 
 use embermesh_bundle::NodeId;
-use embermesh_trust::{Authority, Certificate, Credentials, Decree, Roster, Ruling};
+use embermesh_trust::{Authority, Certificate, Credentials, Decree, RevocationPage, Revocations, Roster, Ruling};
 use embermesh_workload::Node;
 
 use super::Options;
@@ -42,6 +42,10 @@ impl Fleet {
 
     pub fn decree(&self, ruling: Ruling) -> Decree {
         self.authority.decree(ruling)
+    }
+
+    pub fn list(&self, all: Revocations) -> Vec<RevocationPage> {
+        self.authority.list(all)
     }
 
     pub(super) fn rotate(&mut self, node: NodeId) {

@@ -14,6 +14,8 @@ use embermesh_workload::{Contact, Radio, Traffic, Workload};
 
 use crate::*;
 
+mod trials;
+
 /// The leaves come after the nodes, on a modem of 50 kbit/s.
 fn field(nodes: &[Role], leaves: usize, flash_bytes: u64, duration_s: f64) -> Workload {
     let mut workload = Harness::workload(&[nodes, &vec![Sensor; leaves]].concat());
