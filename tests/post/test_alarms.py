@@ -5,16 +5,19 @@ import json
 import ssl
 import subprocess
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from xml.etree import ElementTree
 
+import paho.mqtt.client as mqtt
 import pytest
 import test_mqtt
 import xmlschema
+from paho.mqtt.enums import CallbackAPIVersion
 from rig import BINARY, Rig, eventually, free_port
 from test_mqtt import Broker, troubles
 
@@ -31,13 +34,17 @@ class Call:
     headers: Message
     body: bytes
     status: int
+    at: float
 
 
 class Server:
-    """It answers every call with `status`."""
+    """It answers every call with `status`, `headers` and `body`, unless that is one which it `refuses` with 422."""
 
     def __init__(self) -> None:
         self.port, self.status = free_port(), 200
+        self.headers: dict[str, str] = {}
+        self.body = b""
+        self.refuses: Callable[[Message, bytes], bool] = lambda *_: False
         self.calls: list[Call] = []
         self.running: ThreadingHTTPServer | None = None
 
@@ -47,9 +54,13 @@ class Server:
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers["Content-Length"]))
-                server.calls.append(call := Call(self.path, self.headers, body, server.status))
-                self.send_response(call.status)
+                status = 422 if server.refuses(self.headers, body) else server.status
+                server.calls.append(Call(self.path, self.headers, body, status, time.monotonic()))
+                self.send_response(status)
+                for name, value in server.headers.items():
+                    self.send_header(name, value)
                 self.end_headers()
+                self.wfile.write(server.body)
 
         self.running = ThreadingHTTPServer(("127.0.0.1", self.port), Handler)
         if tls:
@@ -170,6 +181,49 @@ def test_a_sensor_whose_readings_stop_raises_an_alarm_and_a_rule_on_no_field_war
     assert at_post(rig, "add-rule", "Temp_C > 60").stderr == at_post(rig, "add-rule", "silent 10s").stderr == ""
     (alarm,) = eventually(server.taken)
     assert (alarm["cause"], alarm["name"], alarm["message"]) == ("silence", "Ridge <&> north", None)
+
+
+def test_a_server_is_left_alone_for_as_long_as_it_asks_and_its_reason_is_shown(rig: Rig, server: Server) -> None:
+    server.status, server.headers, server.body = 429, {"Retry-After": "6"}, b"/hook?key=s3cret:\nover quota"
+    server.start()
+    post = rig.enrol().start(1, server.settings())
+    rig.start(2).send(Outgoing(1, "flames", "alert"))
+    eventually(lambda: "429 Too Many Requests: /hook?key=...: over quota" in troubles(post))
+    eventually(lambda: len(server.calls) > 1)
+    assert server.calls[1].at - server.calls[0].at > 5.9 and server.calls[1].body == server.calls[0].body
+    assert "over quota" in at_post(rig, "test-webhook").stderr
+
+
+def test_a_server_that_has_had_the_key_with_another_posts_body_still_gets_the_alarm(rig: Rig, server: Server) -> None:
+    server.refuses = lambda headers, body: headers["Idempotency-Key"] == json.loads(body)["id"]
+    server.start()
+    rig.enrol().start(1, server.settings())
+    rig.start(2).send(Outgoing(1, "flames", "alert"))
+    assert eventually(server.taken)[0]["text"] == "flames"
+
+
+def test_an_alarm_that_is_published_only_once_does_not_expire_at_the_broker(broker: Broker, rig: Rig) -> None:
+    pager, subscribed = mqtt.Client(CallbackAPIVersion.VERSION2, protocol=mqtt.MQTTv5), threading.Event()
+    heard: list[mqtt.MQTTMessage] = []
+    pager.on_message = lambda _, __, message: heard.append(message)
+    pager.on_subscribe = lambda *_: subscribed.set()
+    pager.username_pw_set("post", "two words")
+    pager.connect("127.0.0.1", broker.port)
+    pager.subscribe("embermesh/1/alarms", qos=1)
+    pager.loop_start()
+    eventually(subscribed.is_set)
+    broker.start_post(more="may_drop = ['alarm']")
+    rig.start(2).send(Outgoing(1, "flames", "alert"))
+    assert not hasattr(eventually(lambda: heard)[0].properties, "MessageExpiryInterval")
+    pager.loop_stop()
+
+
+def test_a_number_that_the_post_never_gave_is_not_called_acknowledged(rig: Rig) -> None:
+    post = rig.enrol().start(1, "[post]")
+    rig.start(2).send(Outgoing(1, "flames", "alert"))
+    with pytest.raises(Exception, match="has no alert 17"):
+        post.call("POST", "/v1/post/alerts/acknowledge", {"numbers": [17, eventually(post.alerts)[0]["number"]]})
+    assert post.alerts()[0]["acknowledged"]
 
 
 @pytest.mark.parametrize(

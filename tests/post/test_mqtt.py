@@ -155,6 +155,11 @@ def troubles(post):
     return " ".join(one["cause"] for one in post.status()["faults"])
 
 
+def acknowledge_alerts(post):
+    """As an operator does. Until then an alert that pages nobody is a fault."""
+    post.acknowledge_alerts(eventually(post.alerts)[0]["number"])
+
+
 def texts_of_tasks(post):
     return [one["body"]["text"] for one in reversed(post.call("GET", "/v1/post/tasks", max=1000)["tasks"])]
 
@@ -399,6 +404,7 @@ def test_a_message_waits_for_a_subscriber_and_those_behind_it_reach_theirs_once(
 
     broker.client.subscribe("embermesh/1/+/2", qos=1)
     broker.client.unsubscribe("embermesh/1/alert/#")
+    acknowledge_alerts(post)
     eventually(lambda: sensor.status()["reports_unread"] == 3002 and not troubles(post))
     eventually(lambda: len(broker.on("reading/2")) >= 3000 and len(broker.on("bulk/2")) >= 4)
     seen = [one["id"] for kind in ("reading", "alert", "bulk") for one in broker.on(f"{kind}/2")]

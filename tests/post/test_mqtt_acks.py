@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 import test_mqtt
 from rig import await_growth, eventually
-from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, troubles
+from test_mqtt import acknowledge_alerts, lose_the_nodes_disk, subscribe_only_to, task, troubles
 from test_mqtt_expiry import end_of
 from test_mqtt_faults import Link, await_published, outcomes, start_device
 from test_mqtt_rollback import (
@@ -53,6 +53,7 @@ def test_the_manuals_consumer_takes_every_kind(rig, broker):
         return [json.loads(line) for line in (rig.folder / "printed").read_text().split("\n")[:-1]]
 
     eventually(lambda: {one["id"] for one in printed()} == {*sent, missed, own})
+    acknowledge_alerts(drone)
     eventually(lambda: not (drone.status()["inbox_unread"] or drone.status()["reports_unread"] or troubles(drone)))
     assert joined([one for one in printed() if "offset" in one], 300_000) == bodies["bulk"]
 

@@ -12,7 +12,7 @@ import pytest
 import test_mqtt
 import test_mqtt_acks
 from rig import eventually, free_port
-from test_mqtt import subscribe_only_to, task, texts_of_tasks, troubles
+from test_mqtt import acknowledge_alerts, subscribe_only_to, task, texts_of_tasks, troubles
 from test_mqtt_expiry import end_of
 from test_mqtt_faults import outcomes
 
@@ -89,6 +89,7 @@ def assert_carries_both_ways_through_a_restart(rig, broker, post):
     broker.publish(task("land"))
     post = rig.restart(1)
     assert end_of(sensor, sensor.send(Outgoing(1, "flames", "alert", receipt=True))) == ["delivered"]
+    acknowledge_alerts(post)
     eventually(lambda: broker.replies("land") and not troubles(post))
     assert texts_of_tasks(post) == ["climb", "land"]
 
@@ -225,6 +226,7 @@ def test_a_request_that_the_broker_leaves_unanswered_shows_and_is_made_again(rig
     sensor.send(Outgoing(1, "fire", "alert"))
     eventually(lambda: f"it leaves {request_name}" in troubles(post))
     assert end_of(sensor, sensor.send(Outgoing(1, "flames", "alert", receipt=True))) == ["delivered"]
+    acknowledge_alerts(post)
     eventually(lambda: not troubles(post))
 
 

@@ -1,24 +1,19 @@
 //! An alert as it is sent out to people. The [queue](crate::picture::alarms) says which go when.
 
 pub mod cap;
+pub mod outlet;
 pub mod webhook;
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use embermesh_bundle::{Class, MessageId, NodeId};
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
 
 use crate::Post;
-use crate::clock::{Moment, rfc3339};
-use crate::picture::Picture;
-use crate::picture::alarms::{Outlet, Turn};
+use crate::clock::rfc3339;
+use crate::picture::alarms::{Try, Turn};
+use crate::picture::alerts::{Alert, Alerts};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A folder that hangs must not keep a fire from anybody.
-const SAVE_PATIENCE: Duration = Duration::from_millis(500);
-/// After a failure, one alarm at a time finds out whether the outlet works again.
-pub const REST_AFTER_FAILURE: Duration = Duration::from_millis(500);
 const SUMMARY_CHARACTERS: usize = 160;
 
 #[derive(Clone, Copy, PartialEq, Serialize, utoipa::ToSchema)]
@@ -58,6 +53,9 @@ pub struct Alarm {
     pub raised_at: String,
     pub may_be_older: bool,
     pub sent_at: String,
+    /// The same at every post, as CAP needs.
+    #[serde(skip)]
+    pub shared_date: String,
     pub acknowledged: bool,
     pub post: NodeId,
     /// The alert's at this post, by which it is acknowledged.
@@ -67,31 +65,30 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    fn of(post: &Post, picture: &Picture, outlet: Outlet, turn: Turn) -> Option<Self> {
-        let (alert, due) = (picture.alerts.get(turn.number)?, picture.alarms.due_since(outlet, turn)?);
+    fn of(post: &Post, alert: &Alert, Try { turn, particulars, .. }: &Try) -> Self {
         let (heard, source) = (&alert.heard, alert.heard.id.flow.source);
-        let (first, name) = (format!("{}-{}", post.fleet, alert.print), picture.nodes.name(source));
-        let cause = Cause::of(heard.id);
+        let (first, cause) = (format!("{}-{}", post.fleet, alert.print), Cause::of(heard.id));
         let text = heard.body.text.clone().unwrap_or_else(|| format!("{} bytes", heard.body.bytes));
-        Some(Self {
+        Self {
             id: if turn.reminder == 0 { first.clone() } else { format!("{first}-{}", turn.reminder) },
             alert: first,
             reminder: turn.reminder,
             cause,
-            summary: summary(turn.reminder, source, name, &text),
+            summary: summary(turn.reminder, source, particulars.name.as_deref(), &text),
             text,
             source,
-            name: name.map(Into::into),
-            latitude: heard.place.map(|place| place.latitude),
-            longitude: heard.place.map(|place| place.longitude),
-            raised_at: date_of(post, heard.at),
-            may_be_older: heard.may_be_older,
-            sent_at: date_of(post, due),
-            acknowledged: alert.acknowledged,
+            name: particulars.name.clone(),
+            latitude: particulars.latitude,
+            longitude: particulars.longitude,
+            raised_at: date_of(particulars.raised_ms),
+            may_be_older: particulars.may_be_older,
+            sent_at: date_of(particulars.sent_ms),
+            shared_date: date_of(particulars.shared_ms),
+            acknowledged: particulars.acknowledged,
             post: post.me,
             number: Some(turn.number),
-            message: Some(heard.id).filter(|_| cause != Cause::Silence),
-        })
+            message: Some(particulars.message).filter(|_| cause != Cause::Silence),
+        }
     }
 
     pub fn for_a_test(post: &Post) -> Self {
@@ -99,6 +96,7 @@ impl Alarm {
         let (name, place) = post
             .with(|picture, _| (picture.nodes.name(post.me).map(String::from), picture.nodes.place_at(post.me, now)));
         let id = format!("{}-test-{}-{}", post.fleet, post.me, now.0);
+        let date_ms = now.0.saturating_add_signed(post.clock.wall_lead_ms());
         Self {
             alert: id.clone(),
             id,
@@ -110,9 +108,10 @@ impl Alarm {
             name,
             latitude: place.map(|place| place.latitude),
             longitude: place.map(|place| place.longitude),
-            raised_at: date_of(post, now),
+            raised_at: date_of(date_ms),
             may_be_older: false,
-            sent_at: date_of(post, now),
+            sent_at: date_of(date_ms),
+            shared_date: date_of(date_ms),
             acknowledged: false,
             post: post.me,
             number: None,
@@ -125,9 +124,15 @@ impl Alarm {
     }
 }
 
-/// Each try gives a moment the same date.
-fn date_of(post: &Post, at: Moment) -> String {
-    rfc3339(UNIX_EPOCH + Duration::from_millis(at.0.saturating_add_signed(post.clock.wall_lead_ms())))
+/// The turn whose alarm has this id.
+pub fn turn_of(id: &str, fleet: &str, alerts: &Alerts) -> Option<Turn> {
+    let rest = id.strip_prefix(fleet)?.strip_prefix('-')?;
+    let (print, reminder) = rest.split_once('-').unwrap_or((rest, "0"));
+    Some(Turn { reminder: reminder.parse().ok()?, number: alerts.with_print(print.parse().ok()?)?.0 })
+}
+
+fn date_of(ms: u64) -> String {
+    rfc3339(UNIX_EPOCH + Duration::from_millis(ms))
 }
 
 /// One line, short enough for a text message.
@@ -138,25 +143,5 @@ fn summary(reminder: u32, source: NodeId, name: Option<&str>, text: &str) -> Str
     match line.chars().count() {
         ..=SUMMARY_CHARACTERS => line,
         _ => format!("{line:.0$}...", SUMMARY_CHARACTERS - 3),
-    }
-}
-
-/// Waits for alarms that are due, and returns up to `most`.
-pub async fn next(post: &Post, outlet: Outlet, most: usize) -> Vec<(Turn, Alarm)> {
-    loop {
-        let (due, is_unsaved) = post.with(|picture, now| {
-            let turns = picture.due_alarms(outlet, most, now).into_iter();
-            let due = Vec::from_iter(turns.filter_map(|turn| Some((turn, Alarm::of(post, picture, outlet, turn)?))));
-            let is_unsaved = due.iter().any(|(turn, _)| turn.reminder == 0 && picture.alarms.is_untried(outlet, *turn));
-            (due, is_unsaved)
-        });
-        if is_unsaved {
-            // After a crash, another of a fire's readings could raise its alert, which would then have another id.
-            _ = timeout(SAVE_PATIENCE, post.save()).await;
-        }
-        if !due.is_empty() {
-            return due;
-        }
-        sleep(LOOK_EVERY).await;
     }
 }

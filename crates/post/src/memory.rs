@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use crate::picture::Picture;
+use crate::picture::alerts::{MOST_ALERTS, MOST_WAITING_ALERTS};
 use crate::picture::groups::MOST_IN_ORDERS;
 use crate::picture::tasks::MOST_TASKS;
 
@@ -14,6 +15,8 @@ const LEAST_TASKS: usize = 2000;
 /// An alert's words take about six times their length while the post starts, with its fact and the rows of both.
 const PERCENT_FOR_ALERTS_WORDS: u64 = 4;
 const LEAST_FOR_ALERTS_WORDS_BYTES: u64 = 500_000;
+/// An alert takes under half of this, with its fact, its alarms and the rows of each.
+const SHARE_FOR_A_WAITING_ALERT_BYTES: u64 = 8192;
 
 /// What the node must leave to the post: half, or all that the post can use.
 pub fn share_bytes() -> u64 {
@@ -29,6 +32,8 @@ impl Picture {
         let loose = (all / 2).min(MOST_TASKS);
         (self.tasks.most_loose, self.ledger.most_tasks) = (loose, Some(loose));
         self.groups.most_in_orders = (all - loose).min(MOST_IN_ORDERS);
+        self.alerts.most_waiting =
+            ((share_bytes / SHARE_FOR_A_WAITING_ALERT_BYTES) as usize).clamp(MOST_ALERTS, MOST_WAITING_ALERTS);
         self.alerts.most_text_bytes =
             (share_bytes * PERCENT_FOR_ALERTS_WORDS / 100).max(LEAST_FOR_ALERTS_WORDS_BYTES) as usize;
     }

@@ -8,6 +8,7 @@ use embermesh_api::status::FaultStatus;
 use embermesh_daemon::Fault;
 
 use crate::picture::Log;
+use crate::picture::alarms::Outlet;
 
 /// What can be in trouble.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +32,8 @@ pub enum Part {
     Tak,
     Webhook,
     Alarms,
+    Paging(Outlet),
+    Alerts,
 }
 
 impl Display for Part {
@@ -59,6 +62,9 @@ impl Display for Part {
             Self::Tak => "the feed to TAK",
             Self::Webhook => "the webhook",
             Self::Alarms => "publishing alarms to MQTT",
+            Self::Paging(Outlet::Mqtt) => "paging over MQTT",
+            Self::Paging(Outlet::Webhook) => "paging by the webhook",
+            Self::Alerts => "keeping alerts",
         })
     }
 }

@@ -18,11 +18,11 @@ pub fn of(alarm: &Alarm, fleet: &str) -> String {
         Cause::Rule => ("Fire", "Sensor reading beyond a rule", "Immediate"),
         Cause::Silence => ("Infra", "Silent sensor", "Expected"),
     };
-    let (sent, onset) = (date(&alarm.sent_at), date(&alarm.raised_at));
+    let (sent, onset) = (date(&alarm.shared_date), date(&alarm.raised_at));
     let (headline, description) = (xml_text(&alarm.summary), xml_text(&alarm.text));
     let place = alarm.name.as_deref().map_or_else(|| format!("Node {source}"), xml_text);
     let circle = alarm.latitude.zip(alarm.longitude).map(|(north, east)| format!("<circle>{north},{east} 0</circle>"));
-    // Every post is the same sender, since a recipient knows a repeat by the sender and the identifier.
+    // Every post is the same sender, since a recipient knows a repeat by the sender, the identifier and `sent`.
     format!(
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<alert xmlns=\"urn:oasis:names:tc:emergency:cap:1.2\">\
          <identifier>{id}</identifier><sender>embermesh-{fleet}</sender><sent>{sent}</sent><status>{status}</status>\

@@ -113,16 +113,17 @@ pub(crate) async fn acknowledge(
     }
     seen.by.as_deref().map(check_name).transpose()?;
     let by = Acknowledger { post: post.me, name: seen.by };
-    post.with(|Picture { alerts, .. }, _| {
+    let unknown = |number| Failure::bad_request(format!("this post has no alert {number}; list its alerts again"));
+    let stray = post.with(|Picture { alerts, .. }, _| {
         if let Some(through) = seen.through {
-            if alerts.get(through).is_none() {
-                return Err(Failure::bad_request(format!("this post has no alert {through}; list its alerts again")));
-            }
+            alerts.get(through).ok_or_else(|| unknown(through))?;
             alerts.acknowledge(through, seen.node.map(NodeId), &by);
         }
         let named: Vec<_> = seen.ids.iter().filter_map(|id| alerts.number_of(id)).collect();
-        named.into_iter().chain(seen.numbers).for_each(|number| alerts.acknowledge_one(number, &by));
-        Ok(())
+        named.into_iter().chain(seen.numbers.clone()).for_each(|number| alerts.acknowledge_one(number, &by));
+        Ok::<_, Failure>(seen.numbers.into_iter().find(|&number| alerts.get(number).is_none()))
     })?;
-    post.save().await.map(|()| Json(Done {}))
+    post.save().await?;
+    // A pager must not think that it has silenced a fire with another post's number, or a withdrawn alert's.
+    stray.map_or(Ok(Json(Done {})), |number| Err(unknown(number)))
 }

@@ -27,7 +27,7 @@ pub struct WebhookTest {
 pub(crate) async fn test(State(post): State<Post>) -> Result<Json<WebhookTest>, Failure> {
     let webhook = post.webhook.as_ref().ok_or_else(|| Failure::bad_request("the settings have no `[post.webhook]`"))?;
     let alarm = Alarm::for_a_test(&post);
-    match webhook.send(&alarm, &post.fleet).await {
+    match webhook.send(&alarm, &post.fleet, 0).await {
         Ok(status) => Ok(Json(WebhookTest { id: alarm.id, status: status.as_u16() })),
         Err(failure) => Err(Failure::new(StatusCode::FAILED_DEPENDENCY, "webhook_failed", format!("{failure:#}"))),
     }

@@ -33,7 +33,8 @@ use anyhow::Result;
 use embermesh_api::{Reply, Request};
 use embermesh_client::Recorder;
 use embermesh_trust::Credentials;
-use futures_util::FutureExt;
+use futures_util::future::try_join;
+use futures_util::{FutureExt, TryFutureExt};
 use rumqttc::v5::mqttbytes::QoS;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -114,7 +115,8 @@ impl Bridge {
     /// Call it before the node serves anybody.
     pub fn run(self) -> impl Future<Output = Result<()>> {
         self.post.with(|picture, _| picture.intake.forget_ahead(|_| !self.may_send));
-        ahead::resume(&self.post).then(|()| self.keep_serving())
+        let faults = self.alarms.watch();
+        try_join(faults, ahead::resume(&self.post).then(|()| self.keep_serving())).map_ok(drop)
     }
 
     async fn keep_serving(mut self) -> Result<()> {

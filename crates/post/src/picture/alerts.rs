@@ -1,5 +1,6 @@
 //! The alerts that have come, where each was raised, and whether an operator has acknowledged it.
 
+mod room;
 mod shared;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -8,12 +9,13 @@ use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
+pub use self::room::MOST_WAITING_ALERTS;
 pub use self::shared::{Acknowledger, Print};
 use super::nodes::{Heard, Place};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-/// More than a fleet has nodes, so each keeps its latest.
+/// The table's usual size. It is more than a fleet has nodes, so each keeps its latest.
 pub const MOST_ALERTS: usize = 10_000;
 /// A number's last six digits are a check, and those before them count the alerts.
 const CHECKS: u64 = 1_000_000;
@@ -33,15 +35,26 @@ pub struct Alerts {
     numbers: HashMap<MessageId, u64>,
     prints: HashMap<Print, u64>,
     by_node: BTreeMap<NodeId, BTreeSet<u64>>,
+    acknowledged: BTreeSet<u64>,
+    /// Those whose first alarm some outlet has yet to take. Absent if there is no outlet.
+    pub(super) unpaged: Option<BTreeSet<u64>>,
+    /// How many that waited for an operator have been forgotten for want of room, since the last acknowledgement.
+    pub given_up: u64,
     /// Those that have made way for others, and whose facts must go too.
     pub forgotten: Vec<Print>,
     /// The numbers of those that have yet to be queued as alarms.
     pub(super) fresh: Vec<u64>,
+    /// Those that may stand for one that has just been withdrawn, and so must have its reminders.
+    pub(super) heirs: Vec<u64>,
     /// The numbers of the latest that this start has withdrawn.
     withdrawn: BTreeSet<u64>,
     text_bytes: usize,
     /// Where memory is short, long alerts fill the table before [`MOST_ALERTS`] do.
     pub most_text_bytes: usize,
+    /// In place of [`MOST_WAITING_ALERTS`], where memory is short.
+    pub most_waiting: usize,
+    /// As [`crate::clock::Clock::wall_lead_ms`] is now.
+    pub wall_lead_ms: i64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +73,10 @@ pub struct Alert {
     pub acknowledged_by: Option<Acknowledger>,
     #[serde(default)]
     pub print: Print,
+    /// Seconds since 1970, on which all posts agree if its source knew the date or one post has told the others of it.
+    /// Releases before 0.8.0 kept none.
+    #[serde(default)]
+    pub date_s: Option<u32>,
     /// Only another post has told of it.
     #[serde(default)]
     pub is_hearsay: bool,
@@ -70,8 +87,9 @@ pub struct Alert {
 
 impl Alert {
     fn new(heard: Heard, print: Print, now: Moment) -> Self {
-        let (acknowledged, possible_repeat, acknowledged_by, is_hearsay, other_ids) = Default::default();
-        Self { heard, acknowledged, possible_repeat, arrived: Some(now), acknowledged_by, print, is_hearsay, other_ids }
+        let (acknowledged, possible_repeat, acknowledged_by, date_s, is_hearsay, other_ids) = Default::default();
+        let arrived = Some(now);
+        Self { heard, acknowledged, possible_repeat, arrived, acknowledged_by, print, date_s, is_hearsay, other_ids }
     }
 
     fn text_bytes(&self) -> usize {
@@ -99,6 +117,12 @@ impl Alerts {
         let (text_bytes, most_text_bytes) = (table.values().map(Alert::text_bytes).sum(), usize::MAX);
         let (forgotten, fresh, withdrawn) = Default::default();
         Ok(Self {
+            acknowledged: table.iter().filter(|(_, alert)| alert.acknowledged).map(|(&number, _)| number).collect(),
+            unpaged: None,
+            given_up: 0,
+            heirs: Vec::new(),
+            wall_lead_ms: 0,
+            most_waiting: MOST_WAITING_ALERTS,
             table,
             last_number,
             numbers,
@@ -150,27 +174,27 @@ impl Alerts {
         let print = self.print_for(&heard, sealed);
         match self.prints.get(&print) {
             Some(&number) => self.confirm(number, heard),
-            None => self.add(Alert { possible_repeat, ..Alert::new(heard, print, now) }),
+            None => self.add(Alert {
+                possible_repeat,
+                date_s: sealed.map(|(date_s, _)| date_s),
+                ..Alert::new(heard, print, now)
+            }),
         }
     }
 
-    fn add(&mut self, alert: Alert) {
+    fn add(&mut self, mut alert: Alert) {
+        alert.date_s = Some(self.date_for(&alert));
         let heard = &alert.heard;
         let number = number_after(self.last_number, heard.id);
         self.last_number = number;
-        while self.is_full() {
-            self.forget_one();
-        }
+        self.make_room();
         self.text_bytes += alert.text_bytes();
         self.numbers.insert(heard.id, number);
         self.by_node.entry(heard.id.flow.source).or_default().insert(number);
         self.prints.insert(alert.print, number);
         self.table.insert(number, alert);
         self.fresh.push(number);
-    }
-
-    fn is_full(&self) -> bool {
-        self.table.len() >= MOST_ALERTS || self.text_bytes > self.most_text_bytes
+        self.unpaged.iter_mut().for_each(|unpaged| _ = unpaged.insert(number));
     }
 
     /// An alert overtakes readings, so the fix from just before it can come afterwards.
@@ -201,21 +225,17 @@ impl Alerts {
     }
 
     pub fn acknowledge_one(&mut self, number: u64, by: &Acknowledger) {
-        if let Some(alert) = self.table.edit(&number).filter(|alert| !alert.acknowledged) {
-            (alert.acknowledged, alert.acknowledged_by) = (true, Some(by.clone()));
+        if !self.acknowledged.contains(&number) {
+            self.set_acknowledged(number, Some(by.clone()));
         }
     }
 
-    /// An acknowledged one goes first, unless it is its node's latest. Then the node with the most loses its oldest, so
-    /// one noisy sensor cannot push out another's fire.
-    fn forget_one(&mut self) {
-        let is_latest = |number, alert: &Alert| self.by_node[&alert.heard.id.flow.source].last() == Some(number);
-        let acknowledged = self.table.iter().find(|(number, alert)| alert.acknowledged && !is_latest(number, alert));
-        let acknowledged = acknowledged.map(|(&number, _)| number);
-        let by_load = |numbers: &&BTreeSet<u64>| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
-        let number = acknowledged.or_else(|| self.by_node.values().max_by_key(by_load)?.first().copied());
-        let print = number.and_then(|number| self.remove(number));
-        self.forgotten.extend(print);
+    fn set_acknowledged(&mut self, number: u64, by: Option<Acknowledger>) {
+        let Some(alert) = self.table.edit(&number) else { return };
+        (alert.acknowledged, alert.acknowledged_by) = (true, by);
+        if self.acknowledged.insert(number) {
+            self.given_up = 0;
+        }
     }
 
     fn remove(&mut self, number: u64) -> Option<Print> {
@@ -224,6 +244,8 @@ impl Alerts {
         self.text_bytes -= alert.text_bytes();
         alert.ids().for_each(|id| _ = self.numbers.remove(&id));
         self.prints.remove(&alert.print);
+        self.acknowledged.remove(&number);
+        self.unpaged.iter_mut().for_each(|unpaged| _ = unpaged.remove(&number));
         if self.by_node.get_mut(&node).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
             self.by_node.remove(&node);
         }

@@ -9,7 +9,7 @@ use embermesh_client::json::Base64;
 
 use super::fact::{Fact, Key, Start, Topic, Value, Writer};
 use crate::clock::Moment;
-use crate::picture::alerts::MOST_ALERTS;
+use crate::picture::alerts::{MOST_ALERTS, MOST_WAITING_ALERTS};
 use crate::picture::tasks::MOST_TASKS;
 use crate::shelf::{Row, Which, json};
 
@@ -300,7 +300,7 @@ impl Ledger {
     fn kind_of(&self, fact: &Fact) -> Option<(usize, usize)> {
         Some(match fact.value {
             // The table of alerts says which go, well before this.
-            Value::Alert { .. } => (0, 2 * MOST_ALERTS),
+            Value::Alert { .. } => (0, MOST_WAITING_ALERTS + MOST_ALERTS),
             Value::Acknowledgement(_) => (ACKNOWLEDGEMENTS, 2 * MOST_ALERTS),
             Value::Task(_) => (TASKS, self.most_tasks.unwrap_or(MOST_TASKS)),
             Value::Removed => (3, MOST_REMOVALS),

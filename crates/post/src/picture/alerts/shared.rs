@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use embermesh_bundle::{Class, MessageId, NodeId, Wire, wire_struct};
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,9 @@ use super::{Alert, Alerts, MOST_ALERTS};
 use crate::clock::Moment;
 use crate::picture::nodes::Heard;
 use crate::picture::rules::{BETWEEN_RULES, words_of};
+
+/// A source's date that is further than this from the post's reckoning comes of a wrong clock.
+const DATES_AGREE_WITHIN_S: u64 = 3600;
 
 /// Names an alert among posts. Its id cannot, since an alert for all posts has another id at each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +32,15 @@ pub struct Acknowledger {
 impl fmt::Display for Print {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl FromStr for Print {
+    type Err = ParseIntError;
+
+    fn from_str(hex: &str) -> Result<Self, ParseIntError> {
+        let [_, _, _, _, bytes @ ..] = u128::from_str_radix(hex, 16)?.to_be_bytes();
+        Ok(Self(bytes))
     }
 }
 
@@ -67,6 +81,20 @@ impl Alerts {
         let likeness = Print::of(((id.flow.source, id.flow.epoch), (date_s, body.to_vec())));
         let is_free = |print: &Print| self.prints.get(print).is_none_or(|it| self.table[it].heard.id.flow != id.flow);
         (0u64..).map(|count| Print::of((likeness, count))).find(is_free).expect("there are not so many alerts")
+    }
+
+    /// Its source's date, or else the minute by this post's clock, since posts that raise one alert do so seconds apart.
+    pub(super) fn date_for(&self, Alert { heard, date_s, .. }: &Alert) -> u32 {
+        let sent_s = heard.at.0.saturating_add_signed(self.wall_lead_ms) / 1000 + heard.prior_age_s.unwrap_or(0);
+        date_s
+            .filter(|&date_s| sent_s.abs_diff(date_s.into()) < DATES_AGREE_WITHIN_S)
+            .unwrap_or((sent_s / 60 * 60) as u32)
+    }
+
+    pub fn adopt_date(&mut self, print: Print, date_s: Option<u32>) {
+        if let Some(alert) = self.prints.get(&print).and_then(|number| self.table.edit(number)) {
+            alert.date_s = date_s.or(alert.date_s);
+        }
     }
 
     /// An alert that another post has told of comes here too.
@@ -124,7 +152,11 @@ impl Alerts {
 
     pub fn withdraw(&mut self, print: Print) {
         let Some(&number) = self.prints.get(&print) else { return };
+        let node = self.table[&number].heard.id.flow.source;
         self.remove(number);
+        let may_be_heir =
+            |it: &&u64| self.table[it].heard.id.flow.class == Class::Reading && !self.table[it].acknowledged;
+        self.heirs.extend(self.by_node.get(&node).into_iter().flatten().filter(may_be_heir));
         if self.withdrawn.len() >= MOST_ALERTS {
             self.withdrawn.pop_first();
         }
@@ -144,8 +176,6 @@ impl Alerts {
     }
 
     pub fn adopt_acknowledgement(&mut self, print: Print, by: Option<Acknowledger>) {
-        if let Some(alert) = self.prints.get(&print).and_then(|number| self.table.edit(number)) {
-            (alert.acknowledged, alert.acknowledged_by) = (true, by);
-        }
+        self.prints.get(&print).copied().into_iter().for_each(|number| self.set_acknowledged(number, by.clone()));
     }
 }
