@@ -44,6 +44,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Changing the position before serving](position-before-serving.md)
 - [Alerts pass the inbox](alerts-pass-the-inbox.md)
 - [Alarms](alarms.md)
+- [An alarm is owed](alarms-are-owed.md)
 - [Owning an inbox once](owning-an-inbox-once.md)
 - [The cliffs of a post](cliffs-of-a-post.md)
 - [Backups and retirement](backups-and-retirement.md)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from email.message import Message
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
@@ -216,6 +217,30 @@ def test_an_alarm_that_is_published_only_once_does_not_expire_at_the_broker(brok
     rig.start(2).send(Outgoing(1, "flames", "alert"))
     assert not hasattr(eventually(lambda: heard)[0].properties, "MessageExpiryInterval")
     pager.loop_stop()
+
+
+def test_a_folder_that_hangs_is_a_fault_and_keeps_no_fire_from_anybody(rig: Rig, server: Server) -> None:
+    library, hung = rig.folder / "hung.so", rig.folder / "hung"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("hung.c")], check=True)
+    folder = (rig.enrol().home(1) / "post").resolve()
+    rig.environment = rig.environment | {
+        "LD_PRELOAD": str(library),
+        "HUNG_FOLDER": f"{folder}/",
+        "HUNG_WHILE": str(hung),
+    }
+    server.start()
+    post, sensor = rig.start(1, server.settings()), rig.start(2)
+    assert at_post(rig, "add-rule", "temp_c > 60").returncode == 0
+    hung.touch()
+    try:
+        for text, kind in [("first fire", "alert"), ("second fire", "alert"), ("temp_c=300", "reading")]:
+            before = {alarm["id"] for alarm in server.taken()}
+            sensor.send(Outgoing(1, text, kind))
+            eventually(lambda before=before: {alarm["id"] for alarm in server.taken()} - before)
+        eventually(lambda: "does not end" in troubles(post))
+    finally:
+        hung.unlink()
+    eventually(lambda: "does not end" not in troubles(post))
 
 
 def test_a_number_that_the_post_never_gave_is_not_called_acknowledged(rig: Rig) -> None:

@@ -4,6 +4,7 @@
 //! The node may delete an entry once it is acknowledged, so an acknowledgement waits until alerts and pictures are saved.
 
 pub mod alerts;
+pub mod hang;
 pub mod readings;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use embermesh_bundle::Class;
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::hang::unless_hung;
 use crate::Post;
 use crate::picture::Log;
 use crate::picture::files::{File, Image, MOST_FILES};
@@ -131,7 +133,7 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
         });
         if must_save {
             // The post's troubles name a failure, and the application must go on through it.
-            let _ = post.save().await;
+            let _ = unless_hung(&post, post.save()).await;
         }
         if has_caught_up {
             note(Progress::Reached(next));
@@ -199,7 +201,9 @@ async fn keep_picture(post: &Post, message: &Delivery) -> Option<io::Result<Imag
     let body = fetch(post, message, |body| Image::media_type_of(body).is_some()).await;
     let image = Image::of(&body).filter(|_| body.len() as u64 == message.len)?;
     let others = post.with(|picture, _| picture.files.keep_within(room));
-    let kept = post.pictures.keep_only(others).await.and(post.pictures.put(message.id.to_string(), body).await);
+    let keep =
+        async { post.pictures.keep_only(others).await.and(post.pictures.put(message.id.to_string(), body).await) };
+    let kept = unless_hung(post, keep).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
     match &kept {
         Ok(()) => post.troubles.end(Part::Pictures),
         Err(failure) => post.troubles.begin(Part::Pictures, failure),

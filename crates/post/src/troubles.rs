@@ -14,6 +14,7 @@ use crate::picture::alarms::Outlet;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Folder,
+    Writing,
     Pictures,
     Layers,
     History,
@@ -40,6 +41,7 @@ impl Display for Part {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Self::Folder => "the post's folder",
+            Self::Writing => "writing to the post's folder",
             Self::Pictures => "keeping pictures",
             Self::Layers => "keeping other posts' layers",
             Self::History => "keeping the history of readings",

@@ -37,7 +37,7 @@ pub async fn serve<Offer: Future<Output = Result<Verdict>>>(
     loop {
         while let Some((Try { turn, is_first, unanswered, .. }, alarm)) = next(post, outlet) {
             calls.push(async move {
-                if is_first {
+                if is_first && !post.troubles.has(Part::Writing) {
                     // After a crash the alarm could have other bytes, or even come of another of the fire's readings.
                     _ = timeout(SAVE_PATIENCE, post.save()).await;
                 }
@@ -72,7 +72,11 @@ fn next(post: &Post, outlet: Outlet) -> Option<(Try, Alarm)> {
 ///
 /// It goes by what waits, so it needs no outlet to say that it has failed. What waits for a spare outlet is no fault.
 pub fn watch(post: Post, outlet: Outlet, is_spare: bool) -> impl Future<Output = Result<()>> {
-    post.with(|picture, _| picture.keep_unpaged());
+    let wall_lead_ms = post.clock.wall_lead_ms();
+    post.with(|picture, _| {
+        picture.keep_unpaged();
+        picture.alerts.wall_lead_ms = wall_lead_ms;
+    });
     let taker = match outlet {
         Outlet::Mqtt => "no consumer on MQTT has taken them",
         Outlet::Webhook => "the webhook has not taken them",
@@ -80,11 +84,8 @@ pub fn watch(post: Post, outlet: Outlet, is_spare: bool) -> impl Future<Output =
     let late_s = LATE_AFTER.as_secs();
     async move {
         loop {
-            let wall_lead_ms = post.clock.wall_lead_ms();
-            let (backlog, given_up) = post.with(|picture, now| {
-                picture.alerts.wall_lead_ms = wall_lead_ms;
-                (picture.review_alarms(outlet, now), picture.alerts.given_up)
-            });
+            let (backlog, given_up) =
+                post.with(|picture, now| (picture.review_alarms(outlet, now), picture.alerts.given_up));
             (backlog.all == 0).then(|| post.troubles.end(part_of(outlet)));
             match backlog.late {
                 late @ 1.. if !is_spare => post.troubles.begin(

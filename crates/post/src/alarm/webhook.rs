@@ -1,7 +1,7 @@
 //! Posts each alarm to a web server, until that takes it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::body::Body;
@@ -182,8 +182,10 @@ async fn exchange(stream: Box<dyn Stream>, request: Request<Body>) -> Result<Ans
     }
 }
 
+/// `Retry-After` has seconds or a date.
 fn wait_in(retry_after: &str) -> Option<Duration> {
-    retry_after.parse().ok().map(Duration::from_secs)
+    let until_a_date = || httpdate::parse_http_date(retry_after).ok()?.duration_since(SystemTime::now()).ok();
+    retry_after.parse().ok().map(Duration::from_secs).or_else(until_a_date)
 }
 
 pub fn serve(post: Post, webhook: Arc<Webhook>) -> impl Future<Output = Result<()>> {

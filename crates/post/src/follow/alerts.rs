@@ -7,6 +7,7 @@ use embermesh_api::{Entry, Reply, Request, Watch};
 use embermesh_bundle::Class;
 use tokio::time::sleep;
 
+use super::hang::unless_hung;
 use super::{LONG_POLL, PAGE_ITEMS, Progress, RETRY_AFTER};
 use crate::Post;
 use crate::picture::Log;
@@ -29,7 +30,7 @@ pub async fn follow(post: Post) -> Result<()> {
         });
         if post.with(|picture, now| alerts.map(|(alert, in_doubt)| picture.hear(alert, in_doubt, now)).count()) > 0 {
             // The post's troubles name a failure, and the application must go on through it.
-            let _ = post.save().await;
+            let _ = unless_hung(&post, post.save()).await;
         }
         from = Some(view.next);
         if view.items.is_empty() || !wait.is_zero() {

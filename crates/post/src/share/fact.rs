@@ -205,6 +205,8 @@ pub struct Fact {
     pub author: Option<NodeId>,
     /// Its message may be older than `at` says.
     pub may_be_older: bool,
+    /// An alert's, which every post gives it. See [`crate::picture::alerts::Alert::date_s`].
+    pub date_s: Option<u32>,
 }
 
 impl Wire for Fact {
@@ -215,6 +217,7 @@ impl Wire for Fact {
         self.dated.encode(out);
         self.replaces.encode(out);
         ((self.prior_age_s, self.may_be_older), self.author).encode(out);
+        self.date_s.inspect(|date_s| date_s.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -222,7 +225,8 @@ impl Wire for Fact {
             (input.get()?, input.get()?, input.get()?);
         // Releases before 0.7.0 saved no more.
         let ((prior_age_s, may_be_older), author) = if input.is_empty() { Default::default() } else { input.get()? };
-        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s, author, may_be_older })
+        let date_s = (!input.is_empty()).then(|| input.get()).transpose()?;
+        Ok(Self { key, value, writer, number, rank, at, dated, replaces, prior_age_s, author, may_be_older, date_s })
     }
 }
 
@@ -334,6 +338,7 @@ mod tests {
             prior_age_s: None,
             author: None,
             may_be_older: false,
+            date_s: None,
         };
         assert_eq!(Fact::from_bytes(&bytes), Ok(expected));
     }

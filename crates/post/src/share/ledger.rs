@@ -183,6 +183,11 @@ impl Ledger {
         self.facts.get_mut(&key).into_iter().for_each(|(_, fact)| (fact.prior_age_s, fact.may_be_older) = prior_age);
     }
 
+    /// For an alert that has just been written.
+    pub(super) fn set_date(&mut self, key: &Key, date_s: Option<u32>) {
+        self.facts.get_mut(key).into_iter().for_each(|(_, fact)| fact.date_s = date_s);
+    }
+
     /// Writes an edit from before posts shared any. Nobody knows when it was made, so every other outranks it.
     pub(super) fn inherit(&mut self, key: Key, value: Value, now: Moment) {
         if self.get(&key).is_none() {
@@ -220,6 +225,7 @@ impl Ledger {
             prior_age_s: None,
             author: None,
             may_be_older: false,
+            date_s: None,
         });
         self.claim(writer, number);
     }

@@ -147,12 +147,13 @@ impl Picture {
         };
         if self.ledger.get(&key).map_or(!alert.is_hearsay, has_moved) {
             self.ledger.write_taken(
-                key,
+                key.clone(),
                 Value::Alert { said: Said::of(heard), fix },
                 heard.at,
                 (heard.prior_age_s, heard.may_be_older),
                 None,
             );
+            self.ledger.set_date(&key, alert.date_s);
         }
         match (alert.acknowledged, self.ledger.value(&acknowledgement)) {
             (true, None) => {
@@ -294,6 +295,7 @@ impl Picture {
             (&Key::Alert(print), Value::Alert { said, fix }) => {
                 let alert = said.heard(fact, fix.as_ref().map(|fix| fix.place(at)));
                 self.alerts.adopt(print, alert.clone(), now);
+                self.alerts.adopt_date(print, fact.date_s);
                 self.show(&Key::Acknowledgement(print), now);
                 self.judge(&alert, Evidence::Alert, None, now);
             }

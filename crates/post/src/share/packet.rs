@@ -72,6 +72,7 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
     let unsure_before = ledger.unsure_before.filter(|&before| facts.iter().any(|fact| fact.at < before));
     unsure_before.map(|before| now.since(before).as_millis() as u64).encode(rest);
     let origins = Vec::from_iter(facts.iter().map(|fact| ((fact.prior_age_s, fact.may_be_older), fact.author)));
+    let dates = Vec::from_iter(facts.iter().filter(|fact| is_dated(fact)).map(|fact| fact.date_s));
     for mut fact in facts {
         let index = lasts.iter().position(|last| last.writer == fact.writer).unwrap_or(lasts.len());
         index.encode(writers);
@@ -91,8 +92,9 @@ pub fn pack(facts: Vec<Fact>, ledger: &Ledger, now: Moment) -> Vec<u8> {
         }
         fact.value.encode(values);
     }
-    // They come last, where a release before 0.7.0 passes over them.
+    // They come last, where an earlier release passes over them.
     origins.iter().for_each(|origin| origin.encode(rest));
+    dates.iter().for_each(|date_s| date_s.encode(rest));
     compress(&Vec::from_iter(fixed.into_iter().chain(figures)).to_bytes())
 }
 
@@ -135,6 +137,7 @@ pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<(Vec<Fact
             prior_age_s: None,
             author: None,
             may_be_older: false,
+            date_s: None,
         });
     }
     if !rest.is_empty() {
@@ -142,7 +145,15 @@ pub fn unpack(packed: &[u8], packed_at: Moment, now: Moment) -> Result<(Vec<Fact
             rest.get().map(|origin| ((fact.prior_age_s, fact.may_be_older), fact.author) = origin)
         })?;
     }
+    if !rest.is_empty() {
+        let mut alerts = facts.iter_mut().filter(|fact| is_dated(fact));
+        alerts.try_for_each(|fact| rest.get().map(|date_s| fact.date_s = date_s))?;
+    }
     Ok((facts, unsure_before))
+}
+
+fn is_dated(fact: &Fact) -> bool {
+    matches!(fact.key, Key::Alert(_))
 }
 
 fn text_of(value: &mut Value) -> Option<&mut String> {

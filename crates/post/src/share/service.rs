@@ -25,7 +25,10 @@ pub async fn run(post: Post) -> Result<()> {
         if Instant::now() >= survey_at
             && let Ok(Reply::Status(status)) = post.node.call(Request::Status).await
         {
-            post.with(|picture, _| exchange.survey(&status, picture));
+            post.with(|picture, _| {
+                picture.alerts.wall_lead_ms = post.clock.wall_lead_ms();
+                exchange.survey(&status, picture);
+            });
             survey_at = Instant::now() + SURVEY_EVERY;
         }
         let Ok(messages) = timeout(POLL_EVERY, port.receive(MESSAGES_AT_ONCE)).await.unwrap_or(Ok(Vec::new())) else {

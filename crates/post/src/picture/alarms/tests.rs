@@ -229,7 +229,9 @@ fn each_fire_is_paged_under_one_id_until_it_is_acknowledged_or_a_fault_is_shown(
         let start = |index: usize, saved: &[Row]| post_with(&[Mqtt, Webhook], index as u32 + 1, saved);
         let (mut dice, mut posts, mut saved) = (Dice::new(seed), [0, 1].map(|it| start(it, &[])), [vec![], vec![]]);
         let (mut now, mut started, mut fires) = (NOW, [NOW; 2], Vec::new());
-        let (mut names, mut bodies, mut taken) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        // A post that loses an alert in a crash dates it afresh, by a clock that leaps here at every step.
+        let (mut dates, mut raised_again) = (BTreeMap::new(), BTreeSet::new());
+        let (mut prints, mut bodies, mut taken) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for step in 0..150 {
             let (is_calm, index) = (step >= 145, dice.below(2));
             now = now.plus(if is_calm { WEEK } else { dice.pick(&[0, 1, 1, 5, 20, 700]) * SECOND });
@@ -237,7 +239,11 @@ fn each_fire_is_paged_under_one_id_until_it_is_acknowledged_or_a_fault_is_shown(
             match dice.below(if is_calm { 1 } else { 16 }) {
                 0..=2 => here.exchange_with(there, now),
                 3 => fires.push(index),
-                4 => (*here, started[index]) = (start(index, &saved[index]), now),
+                4 => {
+                    (*here, started[index]) = (start(index, &saved[index]), now);
+                    let own = (2..).zip(&fires).filter(|(_, post)| **post == index).map(|(node, _)| node);
+                    raised_again.extend(own.filter(|&node| here.alerts.of_node(NodeId(node)).next().is_none()));
+                }
                 5 => saved[index] = save(here, now),
                 6 => here.alarms.try_afresh(Mqtt),
                 7 if step % 4 == 0 => {
@@ -254,8 +260,9 @@ fn each_fire_is_paged_under_one_id_until_it_is_acknowledged_or_a_fault_is_shown(
                     must_save |= is_first;
                     let (alert, node) = (picture.alerts.get(turn.number).unwrap(), source_of(picture, turn));
                     assert!(turn.reminder == 0 || !alert.acknowledged, "seed {seed}: a needless reminder");
-                    let name = alert.print;
-                    assert_eq!(*names.entry(node).or_insert(name), name, "seed {seed}");
+                    assert_eq!(*prints.entry(node).or_insert(alert.print), alert.print, "seed {seed}");
+                    let date = *dates.entry(node).or_insert(particulars.shared_ms);
+                    assert!(date == particulars.shared_ms || raised_again.contains(&node), "seed {seed}");
                     let body = bodies.entry((index, outlet, node, turn.reminder)).or_insert(particulars.clone());
                     assert_eq!(*body, particulars, "seed {seed}");
                     let outcome = if is_calm { Outcome::Taken } else { dice.pick(&OUTCOMES) };
