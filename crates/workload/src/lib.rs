@@ -31,7 +31,7 @@ pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, T
 pub use power::{Power, Supply};
 pub use scene::{Area, Fix, Jammer, Point, Scene, Track};
 pub use source::Source;
-pub use table::{Row, Table, yes_or_no};
+pub use table::{Row, Table, column_name, yes_or_no};
 
 impl Workload {
     /// Reads a workload folder, or compiles a scenario file.

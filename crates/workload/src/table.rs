@@ -307,7 +307,8 @@ fn shown_mark(mut rows: csv::Reader<&[u8]>, columns: &[usize]) -> Option<char> {
     shown
 }
 
-fn column_name(cell: &str) -> String {
+/// A heading as it is looked up, so that `Point X:` is `point_x`.
+pub fn column_name(cell: &str) -> String {
     cell.trim().trim_end_matches(['?', ':', '*', ' ']).to_lowercase().replace([' ', '-'], "_")
 }
 

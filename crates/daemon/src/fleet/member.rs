@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use embermesh_bundle::{NodeId, Role};
-use embermesh_workload::{Error, Kind, Row, Table, yes_or_no};
+use embermesh_workload::{Error, Kind, Row, Table, column_name, yes_or_no};
 
-use super::Position;
 use super::layer::{self, Feature};
-
-const EXPORTED_COLUMNS: [&str; 6] = ["x", "y", "point_x", "point_y", "wkt", "geometry"];
+use super::{Position, exported};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Member {
@@ -60,65 +58,54 @@ impl Member {
 /// Reads an operator's list. A column `generation` there is of hardware, if anything, and not of keys.
 pub fn read_list(path: &Path) -> Result<Vec<Member>, Error> {
     let Some(features) = layer::read(path) else { return read(open(path)?, |_, _| Ok(None)) };
+    let features = features?;
+    let is_in_degrees = features.iter().any(|feature| exported::shows_degrees(&Vec::from_iter(feature.cells())));
     let mut seen = BTreeSet::new();
     let member = |(feature, number): (&Feature, usize)| {
         let once = |member: Member| match seen.insert(member.node) {
             true => Ok(member),
             false => Err(format!("node {} is listed twice", member.node)),
         };
-        member_at(feature).and_then(once).map_err(|cause| Error::in_file(path, format!("feature {number}: {cause}")))
+        let member = member_at(feature, is_in_degrees).and_then(once);
+        member.map_err(|cause| Error::in_file(path, format!("feature {number}: {cause}")))
     };
-    features?.iter().zip(1..).map(member).collect()
+    features.iter().zip(1..).map(member).collect()
 }
 
-fn member_at(feature: &Feature) -> Result<Member, String> {
-    let needed = |name| feature.attribute(name).ok_or_else(|| format!("it has no attribute `{name}`"));
+fn member_at(feature: &Feature, is_in_degrees: bool) -> Result<Member, String> {
+    let optional = |name| match feature.values(name).find(|&value| Some(value) != feature.attribute(name)) {
+        Some(_) => Err(format!("it has two values of `{name}`")),
+        None => Ok(feature.attribute(name)),
+    };
+    let needed = |name| optional(name)?.ok_or_else(|| format!("it has no attribute `{name}`"));
     let (node, role) = (needed("node")?, needed("role")?.parse().map_err(|cause| format!("`role`: {cause}"))?);
-    // A GIS may keep whole numbers in a field for fractions.
-    let whole = node.split_once('.').filter(|(_, zeros)| matches!(*zeros, "0" | "00")).map_or(node, |(whole, _)| whole);
+    // A GIS may keep whole numbers in a field for fractions. Three zeros may as well be thousands.
+    let is_no_fraction = |zeros: &str| zeros.len() != 3 && zeros.bytes().all(|digit| digit == b'0');
+    let whole = node.split_once(['.', ',']).filter(|(_, zeros)| is_no_fraction(zeros)).map_or(node, |(whole, _)| whole);
     let number = whole.parse().ok().filter(|&number| number > 0);
     let node = NodeId(number.ok_or_else(|| format!("`node`: {node:?} is not a node number from 1 to {}", u32::MAX))?);
-    let mut member = Member { position: feature.position, ..Member::of_kind(node, role) };
-    member.name = feature.attribute("name").map(Into::into);
-    if let Some(text) = feature.attribute("issuer") {
+    let position = match feature.position {
+        None => exported::position_in(&Vec::from_iter(feature.cells()), is_in_degrees)?,
+        point => point,
+    };
+    let mut member =
+        Member { position, name: feature.attribute("name").map(Into::into), ..Member::of_kind(node, role) };
+    let names = || feature.attributes.iter().map(|(name, _)| column_name(name));
+    if let Some(text) = optional("issuer")? {
         member.issuer = yes_or_no(text).map_err(|cause| format!("`issuer`: {cause}"))?;
+    } else if let Some(name) = names().find(|name| name.contains("issuer"))
+        && names().all(|name| name != "issuer")
+    {
+        return Err(format!("name the attribute `{name}` just `issuer`"));
     }
     Ok(member)
 }
 
-fn position_in(row: &Row, is_in_degrees: bool) -> Result<Option<Position>, String> {
-    let others = row.cells().filter(|(name, _)| !EXPORTED_COLUMNS.contains(&name.trim().to_lowercase().as_str()));
-    match exported_point(row).filter(|_| is_in_degrees).and_then(in_degrees) {
-        Some(point) => Ok(Position::among(others)?.or(Some(point))),
-        None => Position::among(row.cells()),
-    }
-}
-
-/// A GIS names its columns `X` and `Y`, or writes `POINT (X Y)` or `MULTIPOINT ((X Y))`.
-fn exported_point<'a>(row: &'a Row) -> Option<[&'a str; 2]> {
-    let columns = |[x, y]: [&str; 2]| Some([row.optional(x)?, row.optional(y)?]);
-    [["x", "y"], ["point_x", "point_y"]].into_iter().find_map(columns).or_else(|| {
-        let (kind, numbers) = row.optional("wkt").or(row.optional("geometry"))?.strip_suffix(')')?.split_once('(')?;
-        let is_one_point =
-            kind.to_uppercase().trim_start_matches("MULTI").starts_with("POINT") && !numbers.contains(',');
-        let mut numbers = numbers.trim_matches(['(', ')']).split_whitespace();
-        Some([numbers.next()?, numbers.next()?]).filter(|_| is_one_point)
-    })
-}
-
-fn in_degrees([x, y]: [&str; 2]) -> Option<Position> {
-    let (longitude @ -180.0..=180.0, latitude @ -90.0..=90.0) = (x.parse().ok()?, y.parse().ok()?) else { return None };
-    ((longitude, latitude) != (0.0, 0.0)).then_some(Position { latitude, longitude })
-}
-
-/// Exported points may be in metres, which seldom have so many decimals. One row tells, since a GIS drops trailing zeros.
 fn has_points_in_degrees(table: &Table) -> bool {
-    let is_fine = |text: &&str| text.split_once('.').is_some_and(|(_, decimals)| decimals.len() > 3);
-    let tells = |point: [&str; 2]| point.iter().any(is_fine) && in_degrees(point).is_some();
     // A row that cannot be read has its error given when the members are read.
     let mut has_any = false;
     _ = table.rows(|row| {
-        has_any |= exported_point(row).is_some_and(tells);
+        has_any |= exported::shows_degrees(&Vec::from_iter(row.cells()));
         Ok(())
     });
     has_any
@@ -147,7 +134,8 @@ fn read(table: Table, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, 
             return Err(row.error(format!("node {node} is listed twice")));
         }
         let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
-        let position = position_in(row, is_in_degrees).map_err(|cause| row.error(cause))?;
+        let position = exported::position_in(&Vec::from_iter(row.cells()), is_in_degrees);
+        let position = position.map_err(|cause| row.error(cause))?;
         let mut member = Member { position, generation, revoked, ..Member::of_kind(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {

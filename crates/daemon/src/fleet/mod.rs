@@ -10,6 +10,7 @@
 //! nodes/42/      what to flash onto leaf 42: credentials.bin and store.bin
 //! ```
 
+mod exported;
 mod joint;
 mod layer;
 mod leaf;

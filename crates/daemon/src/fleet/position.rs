@@ -98,7 +98,7 @@ impl Position {
     }
 
     /// A receiver with no fix says zero for both.
-    fn unless_zero([latitude, longitude]: [f64; 2]) -> Option<Self> {
+    pub(super) fn unless_zero([latitude, longitude]: [f64; 2]) -> Option<Self> {
         ((latitude, longitude) != (0.0, 0.0)).then_some(Self { latitude, longitude })
     }
 }
