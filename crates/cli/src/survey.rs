@@ -84,12 +84,12 @@ fn within(range: RangeInclusive<f64>) -> impl Fn(&str) -> Result<f64> + Clone {
 pub fn run(args: Args) -> Result<ExitCode> {
     let members = read_list(&args.sites)?;
     let mut sites = Vec::new();
-    for Member { node, role, issuer, position, name, .. } in members.iter().cloned() {
+    for Member { node, role, is_leaf, issuer, position, name, .. } in members.iter().cloned() {
         match (role, position) {
             (Role::Drone, _) | (Role::Truck, None) => {}
             (_, None) => bail!("{}: {role} {node} has no latitude and longitude", args.sites.display()),
             (_, Some(Position { latitude, longitude })) => {
-                sites.push(Site { node, role, name, issuer, at: Degrees { latitude, longitude } })
+                sites.push(Site { node, role, is_leaf, name, issuer, at: Degrees { latitude, longitude } })
             }
         }
     }
@@ -112,11 +112,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let plan = Plan::make(&sites, last_node, &args.terrain, options)?;
     plan.save(&args.out, &args.sites)?;
-    if plan.sensors.iter().any(|sensor| sensor.service.is_none() && sensor.flight.is_none()) {
-        eprintln!(
-            "warning: the scenario leaves out the sensors that nothing reaches, so its verdict says nothing of them"
-        );
-    }
+    plan.warnings.iter().chain(&plan.left_out()).for_each(|warning| eprintln!("warning: {warning}"));
     println!("{plan}The map: {}", args.out.join("survey.html").display());
     println!("To play it: embermesh sim {} --out DIR", args.out.join("scenario.toml").display());
     Ok(ExitCode::SUCCESS)

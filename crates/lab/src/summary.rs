@@ -38,6 +38,9 @@ pub struct Summary {
     pub air: AirFigures,
     pub verdicts: Vec<Verdict>,
     pub targets: Vec<TargetVerdict>,
+    /// What the workload says that it leaves out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
     /// If any message came later than promised.
     pub lateness: Option<Lateness>,
     /// By message number.
@@ -90,6 +93,7 @@ impl Summary {
         Self {
             nodes: workload.nodes.len(),
             duration_s: workload.duration_s,
+            caveat: workload.caveat.clone(),
             kinds: kinds.map(|&kind| (kind, waits(kind))).collect(),
             first_post: RealWaits::to_first_post(workload, &lives),
             backlog_drain_s: backlog.map(|(_, life)| (life.delivered_s - life.floor_s).max(0.0)).reduce(f64::max),
@@ -188,6 +192,7 @@ impl fmt::Display for Summary {
         self.lateness.iter().try_for_each(|lateness| writeln!(f, "{lateness}\n"))?;
         self.targets.iter().try_for_each(|target| target.fmt(f))?;
         self.verdicts.iter().try_for_each(|verdict| verdict.fmt(f))?;
+        self.caveat.iter().try_for_each(|caveat| write!(f, "\n{caveat}"))?;
         match self.targets.iter().filter(|target| !target.met).count() {
             0 if self.targets.is_empty() => {}
             0 => write!(f, "\nEvery target was met.")?,

@@ -95,6 +95,7 @@ fn heading(&Run { played, summary, .. }: &Run, title: &str) -> Markup {
                 }
             }
         }
+        @if let Some(caveat) = &summary.caveat { p { strong { (caveat) } } }
     }
 }
 

@@ -120,7 +120,8 @@ fn hilltops(Plan { terrain, sensors, .. }: &Plan) -> Vec<Place> {
 /// A mast is enrolled as a truck that never moves.
 fn add_mast(plan: &mut Plan, place: Place, node: NodeId) {
     let name = format!("mast {}", plan.hubs.iter().filter(|hub| hub.is_new).count() + 1);
-    let site = Site { node, role: Role::Truck, name: Some(name), issuer: false, at: plan.terrain.map.degrees(place) };
+    let at = plan.terrain.map.degrees(place);
+    let site = Site { node, role: Role::Truck, is_leaf: false, name: Some(name), issuer: false, at };
     plan.hubs.push(Hub { is_new: true, hears: heard_from(plan, place), ..Hub::at(site, place) });
 }
 
@@ -172,7 +173,8 @@ fn load_of(hops: u8) -> usize {
 fn serve_through_relays(plan: &mut Plan, hops: u8) {
     let sensors = &plan.sensors;
     let relays = sensors.iter().enumerate().filter_map(|(index, sensor)| Some((index, sensor.service?)));
-    let relays = Vec::from_iter(relays.filter(|(_, service)| service.hops == hops - 1));
+    let relays =
+        Vec::from_iter(relays.filter(|&(relay, service)| service.hops == hops - 1 && !sensors[relay].site.is_leaf));
     let offer = |sensor: usize, &(relay, onward): &(usize, Service)| {
         let ends = [sensor, relay].map(|end| (End::Sensor, sensors[end].place));
         let margin_db = plan.radio.margin_db(&plan.terrain, ends).filter(|&db| db >= plan.options.margin_db)?;

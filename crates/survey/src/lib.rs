@@ -14,8 +14,9 @@ mod write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{LEAFS_BODY_BYTES, NodeId, Role};
 use embermesh_phy::{Frequency, Region, Waveform};
+use embermesh_workload::Kind;
 
 pub use self::cells::{Hub, Service};
 pub use self::flights::Flight;
@@ -29,9 +30,17 @@ use self::terrain::Terrain;
 pub struct Site {
     pub node: NodeId,
     pub role: Role,
+    /// A sensor that relays nothing.
+    pub is_leaf: bool,
     pub name: Option<String>,
     pub issuer: bool,
     pub at: Degrees,
+}
+
+impl Site {
+    fn kind(&self) -> Kind {
+        Kind { role: self.role, is_leaf: self.is_leaf }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +80,8 @@ pub struct Plan {
     pub sensors: Vec<Sensor>,
     pub hubs: Vec<Hub>,
     pub flights: Vec<Flight>,
+    /// What the plan could not know, in whole sentences.
+    pub warnings: Vec<String>,
 }
 
 impl Plan {
@@ -80,18 +91,39 @@ impl Plan {
         ensure!(of_role(Role::Post).next().is_some(), "the list has no post with a position");
         ensure!(of_role(Role::Sensor).next().is_some(), "the list has no sensor with a position");
         ensure!(last_node.0 < u32::MAX - sites.len() as u32, "no numbers are left above {last_node} for new masts");
+        ensure!(
+            options.reading_bytes <= LEAFS_BODY_BYTES || !sites.iter().any(|site| site.is_leaf),
+            "the list has a leaf, whose readings are at most {LEAFS_BODY_BYTES} bytes"
+        );
         let radio = Radio::new(&options)?;
         let terrain = Terrain::read(tiles, Map::around(sites)?, sites)?;
         let place = |site: &Site| terrain.map.place(site.at);
         let sensor = |site: &Site| Sensor { site: site.clone(), place: place(site), service: None, flight: None };
         let sensors = of_role(Role::Sensor).map(sensor).collect();
         let hubs = of_role(Role::Post).chain(of_role(Role::Truck)).map(|site| Hub::at(site.clone(), place(site)));
-        let mut plan = Self { options, radio, sensors, hubs: hubs.collect(), flights: Vec::new(), terrain };
+        let (hubs, flights, warnings) = (hubs.collect(), Vec::new(), Vec::new());
+        let mut plan = Self { options, radio, sensors, hubs, flights, warnings, terrain };
         let mut numbers = (last_node.0 + 1..).map(NodeId);
         cells::form(&mut plan, &mut numbers);
         flights::route(&mut plan, &mut numbers);
         channels::assign(&mut plan);
+        plan.warnings = plan.terrain.warnings();
         Ok(plan)
+    }
+
+    /// Which sensors the scenario's verdict does not cover, if there are any.
+    pub fn left_out(&self) -> Option<String> {
+        let named = |is_visited: bool, what: &str| {
+            let unserved = self.sensors.iter().filter(|it| it.service.is_none() && it.flight.is_some() == is_visited);
+            let nodes = Vec::from_iter(unserved.map(|sensor| sensor.site.node.to_string()));
+            (!nodes.is_empty())
+                .then(|| format!("{what}, {} of {}: {}.", nodes.len(), self.sensors.len(), nodes.join(", ")))
+        };
+        let sentences = [
+            named(false, "The scenario leaves out the sensors that nothing reaches"),
+            named(true, "The scenario has no alerts or tasks for the sensors that only a drone visits"),
+        ];
+        sentences.into_iter().flatten().reduce(|one, other| format!("{one} {other}"))
     }
 
     /// An index into the radio's channels. A sensor that nothing reaches has none.

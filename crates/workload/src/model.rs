@@ -17,6 +17,8 @@ pub struct Workload {
     pub seed: u64,
     /// The links cannot carry the readings within the 30 s promise.
     pub capacity_bound: bool,
+    /// What the workload leaves out. Reports put it beside their verdict.
+    pub caveat: Option<String>,
     /// Each sensor may sleep for up to this long.
     pub wake_every_s: Option<f64>,
     /// Only the report looks at this.

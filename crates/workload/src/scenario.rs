@@ -107,7 +107,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let (nodes, tracks) = fleet.into_nodes_and_tracks();
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
-    let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
+    let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, caveat, .. }, .. } = scenario;
     let rest = Workload {
         is_for_any_post: unnamed.is_for_any_post(),
         bodies,
@@ -116,6 +116,7 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
         scene,
         power,
         leaves,
+        caveat,
         ..Workload::default()
     };
     let workload =

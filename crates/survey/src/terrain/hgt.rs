@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use super::{Raster, Tile};
 use crate::Degrees;
 
-const VOID: i16 = i16::MIN;
 /// At three seconds of arc, and at one.
 const SIDES: [usize; 2] = [1201, 3601];
 
@@ -18,7 +17,7 @@ pub fn read(path: &Path) -> Result<Tile> {
     let side = SIDES.into_iter().find(|side| (2 * side * side) as u64 == length);
     let side =
         side.with_context(|| format!("it has {length} bytes, which is no HGT tile's size; was it cut short?"))?;
-    let height = |&bytes| Some(i16::from_be_bytes(bytes)).filter(|&it| it != VOID).map_or(f32::NAN, f32::from);
+    let height = |&bytes| Raster::on_earth(i16::from_be_bytes(bytes).into());
     let heights = Vec::from_iter(std::fs::read(path)?.as_chunks().0.iter().map(height));
     ensure!(heights.len() == side * side, "it changed while it was read");
     let step = 1.0 / (side - 1) as f64;

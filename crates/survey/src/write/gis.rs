@@ -19,7 +19,7 @@ fn rounded(Degrees { latitude, longitude }: Degrees) -> [f64; 2] {
 fn feature(site: &Site, mut properties: Value) -> Value {
     let [latitude, longitude] = rounded(site.at);
     (properties["node"], properties["role"], properties["name"]) =
-        (json!(site.node), json!(site.role), json!(site.name));
+        (json!(site.node), json!(site.kind().to_string()), json!(site.name));
     json!({"type": "Feature", "geometry": {"type": "Point", "coordinates": [longitude, latitude]}, "properties": properties})
 }
 
@@ -79,7 +79,15 @@ pub fn nodes(plan: &Plan) -> Result<Vec<u8>> {
     let hubs = plan.hubs.iter().map(|hub| (&hub.site, Some(hub.channel)));
     for (site, channel) in hubs.chain(plan.sensors.iter().map(|sensor| (&sensor.site, plan.channel_of(sensor)))) {
         let ([latitude, longitude], frequency) = (rounded(site.at), channel.map(|it| plan.radio.channels[it]));
-        table.serialize((site.node, site.role, site.issuer, &site.name, latitude, longitude, frequency))?;
+        table.serialize((
+            site.node,
+            site.kind().to_string(),
+            site.issuer,
+            &site.name,
+            latitude,
+            longitude,
+            frequency,
+        ))?;
     }
     for flight in &plan.flights {
         table.serialize((flight.drone, Role::Drone, false, "", "", "", plan.radio.channels[flight.channel]))?;

@@ -40,6 +40,7 @@ pub fn render(plan: &Plan) -> Result<Markup> {
                     "and a hub serves up to " (plan.radio.cell_size) " sensors."
                 }
                 dl { @for (label, count) in plan.totals() { div { dd { (count) } dt { (label) } } } }
+                @for warning in &plan.warnings { p { strong { "Warning: " } (warning) } }
                 (map(plan)?)
                 p.note {
                     "◆ post, ■ mast that exists, ▲ mast to add. Each sensor has its hub's colour, and a line to its next hop. "

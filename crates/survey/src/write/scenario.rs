@@ -44,10 +44,13 @@ fn settings(plan: &Plan, out: &mut String) -> fmt::Result {
     // A reading that just misses a drone waits one round for it, and rides for up to another.
     let rounds_s = plan.flights.iter().map(|it| it.length_m / SPEED_MPS + (it.stops.len() + 1) as f64 * HOVER_S);
     let duration_s = 1800.0 + (2.0 * rounds_s.fold(0.0, f64::max)).ceil();
+    // A leaf cannot send to any post, and one scenario cannot have both.
+    let posts = if plan.sensors.iter().any(|sensor| sensor.site.is_leaf) { "best_post" } else { "any_post" };
+    writeln!(out, "# Written by `embermesh survey`.")?;
+    plan.left_out().into_iter().try_for_each(|caveat| writeln!(out, "caveat = {caveat:?}"))?;
     writeln!(
         out,
-        "# Written by `embermesh survey`. It leaves out the sensors that nothing reaches.\n\
-         duration_s = {duration_s}\norigin = [{:.7}, {:.7}]\n\n\
+        "duration_s = {duration_s}\norigin = [{:.7}, {:.7}]\n\n\
          # Replace these with your sensors' own figures.\n\
          [power]\nvolts = 5\nsleep_ma = 100\nawake_ma = 130\nsending_ma = 250\nsun_hours = 3\ndark_days = 5",
         origin.latitude, origin.longitude
@@ -55,7 +58,7 @@ fn settings(plan: &Plan, out: &mut String) -> fmt::Result {
     if !reached.is_empty() {
         writeln!(
             out,
-            "\n[[traffic]]\nkind = \"reading\"\nfrom = {reached:?}\nto = \"any_post\"\nbytes = {reading_bytes}\n\
+            "\n[[traffic]]\nkind = \"reading\"\nfrom = {reached:?}\nto = {posts:?}\nbytes = {reading_bytes}\n\
              lifetime_s = 86400\nevery_s = {every_s}\nfrom_s = {SETTLED_S}\nuntil_s = 1700"
         )?;
     }
@@ -117,7 +120,8 @@ fn nodes(plan: &Plan, out: &mut String) -> fmt::Result {
     for sensor in &plan.sensors {
         let Some(channel) = plan.channel_of(sensor) else { continue };
         let (name, node) = (if sensor.service.is_some() { "served" } else { "visited" }, sensor.site.node);
-        writeln!(out, "\n[[nodes]]\nrole = \"sensor\"\nname = {name:?}\nnumber = {node}\nat = {}", at(sensor.place))?;
+        let role = sensor.site.kind();
+        writeln!(out, "\n[[nodes]]\nrole = \"{role}\"\nname = {name:?}\nnumber = {node}\nat = {}", at(sensor.place))?;
         writeln!(out, "radios = [\"ch{channel}\"]")?;
     }
     Ok(())

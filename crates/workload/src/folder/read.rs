@@ -24,6 +24,7 @@ struct Settings {
     seed: u64,
     #[serde(default)]
     capacity_bound: bool,
+    caveat: Option<String>,
     wake_every_s: Option<Spanned<f64>>,
     power: Option<Spanned<Power>>,
     radios: BTreeMap<String, Spanned<RadioSettings>>,
@@ -97,7 +98,7 @@ impl Workload {
 }
 
 fn read_settings(source: &Source) -> Result<Workload, Error> {
-    let Settings { duration_s, seed, capacity_bound, wake_every_s, power, radios } = source.parse_toml()?;
+    let Settings { duration_s, seed, capacity_bound, caveat, wake_every_s, power, radios } = source.parse_toml()?;
     let power = source.power(power.as_ref())?;
     let wake_every_s = source.wake_every_s(wake_every_s.as_ref())?;
     within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
@@ -140,6 +141,7 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
         duration_s: duration_s.into_inner(),
         seed,
         capacity_bound,
+        caveat,
         power,
         wake_every_s,
         radios,

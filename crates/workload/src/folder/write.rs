@@ -68,6 +68,7 @@ impl Workload {
     fn write_settings(&self, out: &mut Out) -> io::Result<()> {
         writeln!(out, "duration_s = {}\nseed = {}", self.duration_s, self.seed)?;
         writeln!(out, "capacity_bound = {}", self.capacity_bound)?;
+        self.caveat.iter().try_for_each(|text| writeln!(out, "caveat = {}", toml::Value::from(text.as_str())))?;
         self.wake_every_s.iter().try_for_each(|period_s| writeln!(out, "wake_every_s = {period_s}"))?;
         if let Some(Power { volts, sleep_ma, awake_ma, sending_ma, sun_hours, dark_days }) = self.power {
             writeln!(out, "\n[power]\nvolts = {volts}\nsleep_ma = {sleep_ma}\nawake_ma = {awake_ma}")?;

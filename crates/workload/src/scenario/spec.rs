@@ -20,6 +20,7 @@ pub struct Spec {
     pub seed: u64,
     #[serde(default)]
     pub capacity_bound: bool,
+    pub caveat: Option<String>,
     pub wake_every_s: Option<Spanned<f64>>,
     pub power: Option<Spanned<Power>>,
     pub origin: Option<Coordinates>,

@@ -1,5 +1,7 @@
 //! Surveys of made-up ground: a plain at 200 m, with a ridge that runs from north to south at 122.5 degrees west.
 
+mod heights;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -43,7 +45,8 @@ fn geotiff_of_band(folder: &Path, keys: &[u16], unit_m: f64, band: &str) -> Path
 }
 
 fn site(node: u32, role: Role, latitude: f64, longitude: f64) -> Site {
-    Site { node: NodeId(node), role, name: None, issuer: role == Role::Post, at: Degrees { latitude, longitude } }
+    let at = Degrees { latitude, longitude };
+    Site { node: NodeId(node), role, is_leaf: false, name: None, issuer: role == Role::Post, at }
 }
 
 /// A post west of the ridge, with ten sensors beside it and ten on the other side.
@@ -136,6 +139,29 @@ fn a_sensor_on_the_ridge_relays_for_one_behind_it() {
         survey(&[&sites()[..1], &sensors].concat(), Options { foliage_db: 0.0, margin_db: 15.0, ..usual() }).unwrap();
     let service = plan.sensors[1].service.unwrap();
     assert_eq!((service.hub, service.via, service.hops, plan.hubs.len()), (0, Some(0), 2, 1));
+}
+
+#[test]
+fn a_leaf_stays_a_leaf_and_relays_for_nobody() {
+    let sensors =
+        [Site { is_leaf: true, ..site(2, Role::Sensor, 38.5, -122.5) }, site(3, Role::Sensor, 38.5, -122.493)];
+    let sites = [&sites()[..1], &sensors].concat();
+    let plan = survey(&sites, Options { foliage_db: 0.0, margin_db: 15.0, ..usual() }).unwrap();
+    assert!(plan.sensors[0].service.is_some() && plan.sensors[1].service.is_none());
+    let file = saved(&plan);
+    assert!(fs::read_to_string(file("nodes.csv")).unwrap().contains("\n2,leaf,"));
+    assert_eq!(Workload::load(&file("scenario.toml")).unwrap().leaves, [NodeId(2)].into());
+    assert!(refusal(survey(&sites, Options { reading_bytes: 513, ..usual() })).contains("leaf"));
+}
+
+#[test]
+fn the_scenario_names_the_sensors_that_its_verdict_does_not_cover() {
+    let caveat = |options| Workload::load(&saved(&survey(&sites(), options).unwrap())("scenario.toml")).unwrap().caveat;
+    assert_eq!(caveat(usual()), None);
+    for (flight_km, cause) in [(8.0, "nothing reaches"), (25.0, "only a drone visits")] {
+        let caveat = caveat(Options { most_masts: 0, flight_km, ..usual() }).unwrap();
+        assert!(caveat.ends_with(&format!("{cause}, 10 of 20: 20, 21, 22, 23, 24, 25, 26, 27, 28, 29.")), "{caveat}");
+    }
 }
 
 #[test]
