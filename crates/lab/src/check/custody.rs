@@ -36,8 +36,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             findings.add(Promise::Kept, "owed by no synced disk", || format!("at {at_s:.3} s, {}", story.describe()));
         }
     }
-    // Under a duty cycle, a cancellation waits for airtime as any message does.
-    let has_airtime = case.script.workload.radios.iter().all(|radio| radio.duty_cycle >= 1.0);
+    // On a modem or under a duty cycle, a cancellation can wait for airtime as any message does.
+    let has_airtime = case.script.workload.radios.iter().all(|radio| radio.duty_cycle >= 1.0 && !radio.collisions);
     for lone in case.inside.lone_cancellations.iter().filter(|_| has_airtime && case.inside.looks_apart_s == 0.0) {
         if let Some(until_s) = losses.cancellation_exposed_too_long_s(lone) {
             let example = || format!("from {:.3} to {until_s:.3} s, {}", lone.from_s, case.story(lone.msg).describe());
