@@ -39,6 +39,18 @@ or a lost disk's before it. Only a disk that had never been lost, and had few st
 A folder may be a mount point, so one rename cannot replace it. The node could finish a stopped swap by itself, but then the daemon and the post would both need that code, and the rights to root's
 files. They only refuse such a folder, and the repeated command finishes it.
 
+### Under load
+
+The tester's `load.py` made 54 restores in 18 runs, before the last changes to cancellations. No task ran twice or out of order, and no `expired` was false. It still printed these:
+
+| runs | what | why |
+| --- | --- | --- |
+| 10 | Readings with 8 or 25 s to live ended `in_doubt`, although they had been delivered. | They ended before anyone settled the restore's doubts. |
+| 4 | Alerts from between the backup and the loss of the post's folder were in neither picture, or in only one. | They had been delivered, so they did not come again. |
+| 1 | Three tasks from a lost start blocked their devices. | Nobody could place that start. Each had a row, and cancelling them freed the rest. |
+| 1 | An order's task ended `expired` at two members, from a post that was not restored. | Not traced. It fits a retry that a newer task has overtaken. |
+| 1 | A task with 8 s to live was `finished` and `delivered`, and the application had not run it. | Not traced. It fits the client's result "not started", which the checker does not know. |
+
 ## Retirement
 
 Each retired node is a fact of its own, so two posts that retire different nodes while apart do not clash, as they would over one shared group. The fact goes as a rule that

@@ -40,15 +40,8 @@ impl Desk {
         let permit = clerk.io.vault.permit_to_free(0)?;
         let (was_open, mut has_missed_some) = (clerk.books.log.is_open(), false);
         if read.from.is_some_and(|position| clerk.books.log.is_foreign(position)) {
-            self.acknowledge_named_before_loss(clerk)?;
-            // The application is ahead of this disk, so it may have had any entry that is still here.
-            clerk.note_loss(&permit);
-            let start = read.from.map_or(clerk.io.epoch, |position| position.place.epoch);
-            clerk.learn_of_start(start);
-            clerk.drop_old_parts();
-            clerk.unqueue_since_loss();
-            clerk.note_served_ahead();
-            self.pass_entries(clerk, clerk.books.log.end(), |_, clerk, id, pieces| clerk.cast_doubt(id, pieces))?;
+            clerk.learn_of_start(read.from.map_or(clerk.io.epoch, |position| position.place.epoch));
+            self.doubt_every_entry(clerk, &permit)?;
         } else if let Some(position) = read.from.filter(|it| clerk.books.log.lost_position() != Some(it.reach())) {
             // What another owner has acknowledged out of turn has not moved the head.
             has_missed_some = is_new_owner && clerk.books.ahead.has_acknowledged_since(position.place.revision);
