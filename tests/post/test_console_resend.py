@@ -5,6 +5,7 @@ import time
 
 import pytest
 from playwright.sync_api import expect
+from rig import PATIENCE_S, eventually
 from test_console import log_in, send
 from test_console_truth import lose_next_reply
 
@@ -58,6 +59,24 @@ def test_a_resend_names_the_members_that_the_order_has_and_not_those_that_the_gr
     for words in "only once to north, 3 members.", "added to the group since: 5, 6, 7.", "out of the group since: 2.":
         expect(page.locator("#sent")).to_contain_text(words)
     assert tasked(post) == [2, 3, 4]
+
+
+@pytest.mark.parametrize(("to", "nodes"), [("2", [2]), ("2, 3", [2, 3])])
+def test_a_resend_is_safe_after_another_tab_has_sent_the_same(rig, page, to, nodes):
+    post = rig.enrol(FLEET).start(1, "[post]")
+    with page.expect_popup() as opened:
+        page.evaluate("void open()")
+    for tab in opened.value, page:
+        tab.set_default_timeout(PATIENCE_S * 1000)
+        log_in(tab, rig)
+    send_unanswered(page, to, "drop")
+    eventually(lambda: opened.value.evaluate("localStorage.length"))
+    send(opened.value, to, "drop")
+    expect(opened.value.locator("#sent")).to_contain_text("repeats an earlier try")
+    eventually(lambda: not page.evaluate("localStorage.length"))
+    page.click("#send")
+    expect(page.locator("#sent")).to_contain_text("repeats an earlier try")
+    assert tasked(post) == nodes
 
 
 def test_the_page_stops_saying_no_answer_once_the_post_is_back(rig, page):

@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 from rig import eventually
 from test_console import alert_from, log_in, on_map, painted, photograph, press_when_live, send
 from test_console_truth import unacknowledged
+from test_console_visible import await_legible
 
 from embermesh import Outgoing, Refused
 
@@ -38,7 +39,7 @@ def test_no_alert_is_acknowledged_unseen_and_the_banner_counts_those_out_of_sigh
     expect(page.locator("#banner li")).to_have_count(13)
     seen = page.locator("#banner li").evaluate_all(WHOLLY_IN_SIGHT)
     expect(page.locator("#banner-hidden")).to_contain_text(f"{13 - len(seen)} alerts out of sight")
-    assert "FIRE" in seen or "FIRE" in page.inner_text("#banner-hidden")
+    await_legible(page.locator("#banner"), "FIRE")
     press_when_live(page.get_by_text(f"Acknowledge these {len(seen)}"))
     expect(page.locator("#banner li")).to_have_count(13 - len(seen))
     assert unacknowledged(post) == sorted({*batches[0], "FIRE"} - set(seen))

@@ -1,6 +1,13 @@
 // Tasks that got no answer. The browser keeps each one's key or booking, so that sending it again cannot run it twice.
 
+/** Every tab finds a try in `localStorage`. A tab that made it has a copy in `sessionStorage`, until that tab too has an answer. */
 const PREFIX = "unconfirmed ";
+const stateIn = (storage, name) => JSON.parse(storage.getItem(name));
+
+// Another tab may have had to book the same try anew.
+addEventListener("storage", ({ key: name, newValue }) => {
+  if (name?.startsWith(PREFIX) && newValue && stateIn(sessionStorage, name)?.key === JSON.parse(newValue).key) sessionStorage.setItem(name, newValue);
+});
 
 /** The last order, if some of its members were refused for now. Only the very next Send can complete it. */
 let partlyRefused = null;
@@ -16,8 +23,10 @@ const goToTheSame = (one, other) => one.group === other.group && String(listOf(o
 const mayShareANode = (one, other) => one.group || other.group || listOf(one).some((node) => listOf(other).includes(node));
 
 function unanswered() {
-  const names = Object.keys(localStorage).filter((name) => name.startsWith(PREFIX));
-  const stored = names.map((name) => ({ task: JSON.parse(name.slice(PREFIX.length)), state: JSON.parse(localStorage.getItem(name)) }));
+  const stored = [sessionStorage, localStorage].flatMap((storage) => {
+    const names = Object.keys(storage).filter((name) => name.startsWith(PREFIX));
+    return names.map((name) => ({ task: JSON.parse(name.slice(PREFIX.length)), state: stateIn(storage, name) }));
+  });
   return partlyRefused ? [partlyRefused, ...stored] : stored;
 }
 
@@ -34,13 +43,15 @@ export function attemptAt(typed, lifetime_s) {
   const { task, state } = earlier ?? { task: typed, state: { lifetime_s, key: newKey(), at: Date.now() } };
   const name = PREFIX + JSON.stringify(task);
   if (earlier !== partlyRefused) partlyRefused = null;
+  // Another tab may since have tried a second task with the same words.
+  const storages = () => [sessionStorage, localStorage].filter((storage) => !storage.getItem(name) || stateIn(storage, name).key === state.key);
   return {
     task,
     lifetime_s,
     state,
     wasTried: earlier != null,
-    save: () => localStorage.setItem(name, JSON.stringify(state)),
-    forget: () => (localStorage.removeItem(name), (partlyRefused = null)),
+    save: () => storages().forEach((storage) => storage.setItem(name, JSON.stringify(state))),
+    forget: () => (storages().forEach((storage) => storage.removeItem(name)), (partlyRefused = null)),
   };
 }
 

@@ -3,11 +3,14 @@
 import { source, words } from "./alerts.js";
 import { call } from "./api.js";
 import { ask } from "./dialog.js";
+import { kindOf, showHidden } from "./hidden.js";
 import { NOTICE_MS, Reading, isWithin, middleOf, visiblePartOf } from "./sight.js";
-import { ago, button, byId, count, element, fill, note, number, repeatMark, wherePlaced, who } from "./text.js";
+import { ago, button, byId, count, element, fill, note, number, repeatMark, wherePlaced } from "./text.js";
 
 /** This much of a row, in pixels, has no words in it. */
 const ROW_PADDING = 5;
+/** A node that has this many rows gets no further one on top. */
+const NOISY_ROWS = 3;
 
 const list = byId("banner-rows");
 /** The banner's rows, those of them that are wholly in sight, and how many alerts wait in all. */
@@ -19,10 +22,13 @@ let readings = new Map();
 let settling;
 
 export function showBanner({ banner, unacknowledged }) {
+  const kinds = new Set(lineUp.map(kindOf));
   [lineUp, waiting] = [arrange(banner), unacknowledged];
   byId("banner").hidden = !waiting;
   if (!waiting) byId("banner").classList.remove("tall");
   fill(list, lineUp.map(bannerRow));
+  // More of the same leaves an operator who has scrolled down in peace.
+  if (lineUp.length && !kinds.has(kindOf(lineUp[0]))) list.scrollTop = 0;
   showWhatIsInSight();
 }
 
@@ -43,14 +49,15 @@ const acknowledger = (action, ids, label) => button(areSeen(ids) ? "" : "unseen"
 /** A row's oldest alert names it, since more of the same can join it. */
 const nameOf = (row) => row?.ids.at(-1);
 
-/** Rows keep their order. A node's first goes on top and its others below, so a noisy node buries no other's alert. */
+/** Rows keep their order. A node's first goes on top, as does one of a new kind, but a noisy node buries no other's alert. */
 function arrange(banner) {
   const byName = new Map(banner.map((row) => [nameOf(row), row]));
   const kept = lineUp.map((row) => byName.get(nameOf(row))).filter(Boolean);
-  const [nodes, first, further] = [new Set(kept.map((row) => row.latest.node)), [], []];
+  const [kinds, first, further] = [new Set(kept.map(kindOf)), [], []];
   for (const row of banner.filter((row) => !kept.includes(row))) {
-    (nodes.has(row.latest.node) ? further : first).push(row);
-    nodes.add(row.latest.node);
+    const own = [...first, ...kept, ...further].filter(({ latest }) => latest.node === row.latest.node).length;
+    (own < (kinds.has(kindOf(row)) ? 1 : NOISY_ROWS) ? first : further).push(row);
+    kinds.add(kindOf(row));
   }
   return [...first, ...kept, ...further];
 }
@@ -94,13 +101,10 @@ function showWhatIsInSight() {
   const head = [element("h2", {}, count(waiting, "new alert")), note(nodes > 2 ? `from ${number(nodes)} nodes` : "")];
   fill(byId("banner-head"), inSight.length > 1 ? [...head, these] : head);
 
-  // Nothing here knows which alert is the worst, so the newest one is at least named.
-  const [newest] = lineUp.filter((row) => !inSight.includes(row)).map((row) => row.latest).sort((a, b) => b.number - a.number);
   const isTall = byId("banner").classList.contains("tall");
-  const tally = hidden ? [element("b", {}, `${count(hidden, "alert")} out of sight`), ...(newest ? [`, the newest from ${who(newest)}: `, element("bdi", {}, words(newest.body).textContent)] : [])] : [];
   byId("banner-foot").hidden = !hidden && !isTall;
-  fill(byId("banner-hidden"), [element("span", {}, ...tally)]);
   byId("banner-size").textContent = isTall ? "Show fewer" : "Show more";
+  showHidden(hidden, lineUp.filter((row) => !inSight.includes(row)), inSight);
 }
 
 list.onscroll = showWhatIsInSight;

@@ -136,13 +136,14 @@ export class FleetMap {
     if (hasMap) paintGrid(pen, this.#view, width, tray.top);
     const spacing = Math.sqrt((width * tray.top) / inView.length);
     paintPath(pen, this.#path.map(({ node, state }) => ({ ...this.#byNumber.get(node), state })));
-    paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
     const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
-    paintRings(pen, rings);
     const pins = this.#pin?.place ? [{ ...this.#byNumber.get(this.#pin.node), ...this.#pin, ...this.#locate(this.#project(this.#pin.place)) }] : [];
-    paintPins(pen, pins);
     const ringLabels = this.#ringLabels(pins, rings).filter(this.#isInView);
-    paintLabels(pen, [...ringLabels, ...this.#labels(inView, labels.filter(this.#isInView), spacing)], width);
+    paintLabels(pen, [...ringLabels, ...this.#labels(inView, labels.filter(this.#isInView), spacing)], inView, width);
+    // Nodes and alerts come last, so that no name hides one.
+    paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
+    paintRings(pen, rings);
+    paintPins(pen, pins);
     if (unplaced.length) this.#drawTray(pen, unplaced, tray, height);
     if (this.#drag?.isLasso) {
       const { from, to } = this.#drag;
@@ -178,7 +179,7 @@ export class FleetMap {
     const alerting = new Set(this.#rings.map((ring) => ring.node));
     const isChosen = ({ node }) => node === this.#me || (this.#selected.size === 1 && this.#selected.has(node));
     const name = (node) => (node.node === this.#me ? "this post" : (node.name ?? who(node)));
-    const label = (tone, gap) => (node) => ({ x: node.x, y: node.y, text: name(node), tone, gap });
+    const label = (tone, gap) => (node) => ({ x: node.x, y: node.y, text: name(node), tone, gap, isNeeded: tone === bright || node.role === "post" });
     const isNamed = (node) => node.name && (spacing >= NAME_SPACING || node.role === "post");
     return [
       ...nodes.filter(isChosen).map(label(bright, 18)),

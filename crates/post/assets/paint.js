@@ -85,14 +85,19 @@ export function paintLayer(pen, { tone, shapes }, locate) {
   });
 }
 
-/** The first come first, and one that would cover another is left out. */
-export function paintLabels(pen, labels, width) {
+/** The first come first. Each goes where it covers no other, and none of the `dots`. Failing that, only one that `isNeeded` may lie among dots. */
+export function paintLabels(pen, labels, dots, width) {
   const taken = [];
   Object.assign(pen, { strokeStyle: colour("ground"), lineWidth: 3, lineJoin: "round" });
-  for (const { x, y, text, tone, gap = 10 } of labels.slice(0, MOST_LABELS)) {
+  for (const { x, y: level, text, tone, gap = 10, isNeeded = true } of labels.slice(0, MOST_LABELS)) {
     const across = pen.measureText(text).width;
-    const left = x + gap + across < width ? x + gap : x - gap - across;
-    if (taken.some((box) => Math.abs(box.y - y) < 13 && left < box.right && box.left < left + across)) continue;
+    const middle = Math.max(0, Math.min(x - across / 2, width - across));
+    const spots = [[x + gap, level], [x - gap - across, level], [middle, level + gap + 3], [middle, level - gap - 3]];
+    const isFree = ([left, y]) => left >= 0 && left + across <= width && !taken.some((box) => Math.abs(box.y - y) < 13 && left < box.right && box.left < left + across);
+    const isClear = ([left, y]) => !dots.some((dot) => Math.abs(dot.y - y) < 12 && dot.x > left - 7 && dot.x < left + across + 7);
+    const free = spots.filter(isFree);
+    const [left, y] = free.find(isClear) ?? (isNeeded ? free[0] : null) ?? [];
+    if (left == null) continue;
     taken.push({ left: left - 4, right: left + across + 4, y });
     pen.fillStyle = tone;
     pen.strokeText(text, left, y + 4);

@@ -117,7 +117,13 @@ fn overdue_tasks(Picture { tasks, groups, .. }: &Picture) -> u64 {
     })
 }
 
-/// Nodes take turns, so that a noisy one pushes out only its own.
+/// Alerts that differ only in their figures are of one kind.
+fn kind_of(alert: &Alert) -> String {
+    let words = alert.heard.body.text.iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric()));
+    words.filter(|word| !word.contains(char::is_numeric)).collect()
+}
+
+/// Nodes take turns, and so do kinds, so that a noisy node or a common kind pushes out only its own.
 fn banner(picture: &Picture, now: Moment) -> Vec<BannerRow> {
     let mut rows = Vec::new();
     for alerts in picture.alerts.by_node() {
@@ -134,6 +140,13 @@ fn banner(picture: &Picture, now: Moment) -> Vec<BannerRow> {
         }
     }
     rows.sort_unstable_by_key(|&(turn, number, _)| (turn, Reverse(number)));
+    let mut of_kind: HashMap<_, usize> = HashMap::new();
+    for (turn, _, alerts) in &mut rows {
+        let earlier = of_kind.entry(kind_of(alerts[0].1)).or_default();
+        *turn += *earlier;
+        *earlier += 1;
+    }
+    rows.sort_by_key(|&(turn, ..)| turn);
     let row = |(_, _, alerts): (_, _, Vec<Numbered>)| {
         let view = |pick| Some(AlertView::of(alerts.iter().copied().reduce(pick)?, picture, now));
         let [latest, first] = [later, earlier].map(view);

@@ -34,6 +34,7 @@ pub fn console() -> Router {
         script!("files.js"),
         script!("groups.js"),
         script!("health.js"),
+        script!("hidden.js"),
         script!("signals.js"),
         script!("layers.js"),
         script!("map.js"),
