@@ -52,7 +52,8 @@ def test_a_member_whose_task_failed_is_listed_and_not_shown_as_done(rig, page):
     log_in(page, rig)
     page.locator("#orders").get_by_text("Map").click()
     expect(page.locator("#missing li")).to_contain_text("it has reported failure")
-    expect(page.locator("#progress-legend")).to_contain_text("have it 0")
+    expect(page.locator("#progress-legend")).to_contain_text("delivered or done 0")
+    expect(page.locator("#progress-title")).to_have_text("land: 1 of 1 have it, and 1 reported failure")
     page.unroute_all(behavior="ignoreErrors")
 
 

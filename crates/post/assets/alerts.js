@@ -2,12 +2,15 @@
 
 import { ago, body, button, byId, element, excerpt, fill, note, number, repeatMark, wherePlaced, who } from "./text.js";
 
-/** A sensor's JSON object reads as its fields, each as it was written. */
+const namesIn = (json) => [...json.matchAll(/"(?:[^"\\]|\\.)*"(\s*:)?/g)].filter(([, colon]) => colon).length;
+
+/** A sensor's JSON object reads as its fields, each as it was written. One that repeats a name stays as it is, since parsing would drop a value. */
 export function words(said) {
   try {
     const fields = JSON.parse(said.text, (_, value, { source }) => (typeof value === "number" ? JSON.rawJSON(source) : value));
     const field = ([name, value]) => `${name}: ${typeof value === "string" ? value : JSON.stringify(value)}`;
-    if (fields.constructor === Object && Object.keys(fields).length) return body(Object.entries(fields).map(field).join(" · "));
+    const isWhole = namesIn(said.text) === namesIn(JSON.stringify(fields));
+    if (isWhole && fields.constructor === Object && Object.keys(fields).length) return body(Object.entries(fields).map(field).join(" · "));
   } catch {
     // It is plain text, or cut short.
   }

@@ -22,7 +22,7 @@ let readings = new Map();
 let settling;
 
 export function showBanner({ banner, unacknowledged }) {
-  const kinds = new Set(lineUp.map(kindOf));
+  const [kinds, hadFocus] = [new Set(lineUp.map(kindOf)), byId("banner").contains(document.activeElement)];
   [lineUp, waiting] = [arrange(banner), unacknowledged];
   byId("banner").hidden = !waiting;
   if (!waiting) byId("banner").classList.remove("tall");
@@ -30,6 +30,8 @@ export function showBanner({ banner, unacknowledged }) {
   // More of the same leaves an operator who has scrolled down in peace.
   if (lineUp.length && !kinds.has(kindOf(lineUp[0]))) list.scrollTop = 0;
   showWhatIsInSight();
+  // Not the next row's button, which a second Enter would press.
+  if (hadFocus && document.activeElement === document.body) list.focus({ preventScroll: true });
 }
 
 /** Every button acknowledges through here. It goes by id, since a post that has been replaced has other numbers. */

@@ -197,7 +197,9 @@ export async function sendTask() {
     // A post that has been replaced cannot know of an earlier try, so this says only what holds either way.
     const accepted = attempt.wasTried && !to.to ? `Accepted. It goes only once to ${words}, even if an earlier try got through.` : `Accepted for ${words}.`;
     const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${changes}${kept}${reminder}` : `${accepted}${changes}${kept}`;
-    say(refusals || changes || kept || (isRepeat && reminder) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
+    const unsent = file && byId("text").value.trim() ? " Only the file was sent, and not the task that you had typed. Press Send again for that." : "";
+    const outcome = refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news;
+    say(refusals || changes || kept || unsent || (isRepeat && reminder) ? "bad" : "good", outcome + unsent);
     if (byId("text").value === text) byId("text").value = byId("after").value = "";
     if (file && file === chosenFile()) dropFile();
     return true;

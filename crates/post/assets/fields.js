@@ -2,13 +2,15 @@
 
 import { call, get, inWords } from "./api.js";
 import { drawFrame } from "./chart.js";
-import { ago, button, byId, colour, count, element, fill, note, prepare, roundUp, who } from "./text.js";
+import { ago, button, byId, colour, count, duration, element, fill, note, prepare, roundUp, who } from "./text.js";
 
 const LEVELS = 5;
 /** An older value says little of the fire now, so its node stays grey. */
 const STALE_S = 3600;
 const MOST_HIGHEST = 10;
 const POINTS = 180;
+/** A chart's line never crosses a longer time with no reading, however rare the readings are. */
+const SILENCE_S = 1800;
 const [LEFT, TOP, BOTTOM, RIGHT] = [52, 6, 18, 4];
 
 /** Each canvas, with what it shows. */
@@ -19,6 +21,13 @@ export const rulePath = (rule) => `/v1/post/rules/${encodeURIComponent(rule)}`;
 
 const figure = (value) => String(Number(value.toPrecision(12)));
 
+/** As for a rule, capitals count only where a node has the field's own spelling. */
+async function fetchValues(field) {
+  const others = [...byId("colour-by").options].map(({ value }) => value).filter((name) => name !== field && name.toLowerCase() === field.toLowerCase());
+  const lists = await Promise.all([...others, field].map((name) => get(`/v1/post/fields/${encodeURIComponent(name)}`)));
+  return { nodes: lists.flatMap(({ nodes }) => nodes) };
+}
+
 /** A history that cannot be read must not take the rest of the page with it. */
 export async function fetchFields(node) {
   const [field, spanS] = [byId("colour-by").value, Number(byId("history-span").value)];
@@ -26,7 +35,7 @@ export async function fetchFields(node) {
   const [{ fields }, { rules, unread = {}, warnings = {} }, values, history] = await Promise.all([
     get("/v1/post/fields"),
     get("/v1/post/rules"),
-    field && get(`/v1/post/fields/${encodeURIComponent(field)}`).catch(() => ({ nodes: [] })),
+    field && fetchValues(field).catch(() => ({ nodes: [] })),
     node && get("/v1/post/history", { node, span_s: spanS, step_s: stepS }).catch((error) => ({ fields: {}, problem: inWords(error) })),
   ]);
   return { names: Object.keys(fields), rules, unread, warnings, field, values: values.nodes, history, spanS, stepS };
@@ -55,7 +64,8 @@ export function colourByField(nodes, { field, values }) {
   fill(byId("field-legend"), [...levels, entry("none", "none in the last hour")]);
   const highest = coloured.filter(({ node }) => fresh.has(node)).sort((a, b) => fresh.get(b.node).value - fresh.get(a.node).value);
   const peak = (node) => element("li", {}, button("link", "locate", node.node, who(node)), " ", note(node.remark));
-  fill(byId("highest"), highest.slice(0, MOST_HIGHEST).map(peak));
+  const rest = highest.slice(MOST_HIGHEST, MOST_HIGHEST + 1).map(({ node }) => `and ${count(highest.length - MOST_HIGHEST, "more node")}, at up to ${figure(fresh.get(node).value)}`);
+  fill(byId("highest"), [...highest.slice(0, MOST_HIGHEST).map(peak), ...rest.map((words) => element("li", {}, note(words)))]);
   return coloured;
 }
 
@@ -103,6 +113,12 @@ export async function addRule() {
 const extent = (values) => values.reduce(([least, most], value) => [Math.min(least, value), Math.max(most, value)], [Infinity, -Infinity]);
 const extentOf = (points) => extent(points.flatMap(({ min, max }) => [min, max]));
 
+/** A point has the readings of a step, which began `startS` ago. */
+function during(startS, stepS) {
+  if (startS <= stepS) return `within the last ${duration(startS)}`;
+  return duration(startS - stepS) === duration(startS) ? ago(startS) : `${duration(startS - stepS)} to ${ago(startS)}`;
+}
+
 /** The line is the mean, and the band runs from the least to the most, so that a short peak still shows in a week. */
 function draw({ name, canvas, points, spanS, stepS }) {
   const { pen, width, height } = prepare(canvas);
@@ -112,25 +128,27 @@ function draw({ name, canvas, points, spanS, stepS }) {
   const top = Math.max(bottom + unit, unit * Math.ceil(most / unit));
   const left = Math.max(LEFT, ...[bottom, top].map((value) => pen.measureText(figure(value)).width + 8));
   const x = (age) => width - RIGHT - (width - RIGHT - left) * Math.min(1, age / spanS);
+  const middle = (startS) => (x(startS) + x(Math.max(0, startS - stepS))) / 2;
   const y = (value) => TOP + ((height - TOP - BOTTOM) * (top - value)) / (top - bottom);
   drawFrame(pen, { left, width, height, spanS }, [bottom, top].map((value) => [figure(value), y(value)]));
 
   canvas.onpointermove = canvas.onpointerdown = ({ offsetX }) => {
-    const { s_ago, min, mean, max } = points.reduce((best, it) => (Math.abs(x(it.s_ago) - offsetX) < Math.abs(x(best.s_ago) - offsetX) ? it : best));
+    const { s_ago, min, mean, max } = points.reduce((best, it) => (Math.abs(middle(it.s_ago) - offsetX) < Math.abs(middle(best.s_ago) - offsetX) ? it : best));
     const spread = min < max ? ` (from ${figure(min)} to ${figure(max)})` : "";
-    byId("history-point").textContent = `${name} was ${Number(mean.toPrecision(6))}${spread}, ${ago(s_ago)}`;
+    byId("history-point").textContent = `${name} was ${Number(mean.toPrecision(6))}${spread}, ${during(s_ago, stepS)}`;
   };
 
   // A silence is left as a gap, and not drawn over.
   const gaps = points.slice(1).map((point, index) => points[index].s_ago - point.s_ago);
-  const usualS = Math.max(stepS, gaps.toSorted((a, b) => a - b)[gaps.length >> 1] ?? 0);
+  const usualS = gaps.length > 1 ? gaps.toSorted((a, b) => a - b)[(gaps.length - 1) >> 1] : 0;
+  const longestS = Math.max(1.5 * stepS, Math.min(4 * usualS, SILENCE_S));
   const line = new Path2D();
   Object.assign(pen, { fillStyle: `${colour("ember")}55`, strokeStyle: colour("ember"), lineWidth: 2, lineJoin: "round", lineCap: "round" });
   points.forEach(({ s_ago, min, mean, max }, index) => {
     const across = Math.max(2, x(0) - x(stepS));
-    pen.fillRect(x(s_ago) - across / 2, y(max), across, y(min) - y(max));
-    if (!(gaps[index - 1] <= 4 * usualS)) line.moveTo(x(s_ago) - 1, y(mean));
-    line.lineTo(x(s_ago), y(mean));
+    pen.fillRect(middle(s_ago) - across / 2, y(max), across, y(min) - y(max));
+    if (!(gaps[index - 1] <= longestS)) line.moveTo(middle(s_ago) - 1, y(mean));
+    line.lineTo(middle(s_ago), y(mean));
   });
   pen.stroke(line);
 }

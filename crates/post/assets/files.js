@@ -3,27 +3,41 @@
 import { fetchBlob } from "./api.js";
 import { ago, button, byId, element, excerpt, fill, note, repeatMark, size, wherePlaced, who } from "./text.js";
 
+export const MOST_ANNOUNCED = 50;
 const THUMBNAIL_PIXELS = 360;
 const NO_PICTURE = "no copy here: the post keeps only the newest JPEG, PNG, GIF and WebP pictures, of up to 32 MiB";
 
 /** By file. A small copy, since a tablet cannot hold a dozen whole photographs. Null until it is made. */
 const thumbnails = new Map();
 let [queue, redraw, shown] = [Promise.resolve(), () => {}, []];
-/** The latest file to come, and the id of the latest that the operator knows of. */
-let [latest, knownId] = [null, undefined];
+/** The latest files to come, newest first. */
+let latest = [];
 
-/** The files may be far down the page, so one that comes while the page is open is announced at its top. */
-export function announceFile(file) {
-  latest = file;
-  if (knownId === undefined) knownId = file?.id ?? null;
-  byId("new-file").hidden = !file || file.id === knownId;
-  if (file) byId("new-file").textContent = `New ${file.picture ? "picture" : "file"} from ${who(file)}`;
+/** The tab remembers which of those the operator knows of, through a reload too. */
+const known = () => JSON.parse(sessionStorage.getItem("known files"));
+const unopened = (ids = known()) => latest.filter(({ id }) => !ids.includes(id));
+
+function noteKnown(files) {
+  const ids = [...(known() ?? []), ...files.map(({ id }) => id)];
+  sessionStorage.setItem("known files", JSON.stringify(latest.map(({ id }) => id).filter((id) => ids.includes(id))));
+}
+
+/** The files may be far down the page, so those that come while the tab is open are announced at its top. */
+export function announceFiles(files) {
+  latest = files;
+  if (!known()) noteKnown(files);
+  const [file, ...others] = unopened();
+  const more = others.length ? `, and ${others.length === MOST_ANNOUNCED - 1 ? "at least " : ""}${others.length} more` : "";
+  byId("new-file").hidden = !file;
+  if (file) byId("new-file").textContent = `New ${file.picture ? "picture" : "file"} from ${who(file)}${more}`;
 }
 
 /** Opens the file that was announced, if it is a picture. */
 export async function openNewFile() {
-  knownId = latest.id;
-  if (latest.picture) await viewPicture(latest.id);
+  const [file] = unopened();
+  if (!file) return;
+  noteKnown(file.picture ? [file] : latest.filter(({ picture }) => !picture));
+  if (file.picture) await viewPicture(file.id);
   else byId("files-card").scrollIntoView({ block: "nearest" });
 }
 
@@ -75,9 +89,9 @@ function tile(file) {
 }
 
 export async function viewPicture(id) {
-  const file = [...shown, latest].find((it) => it.id === id);
+  const file = [...shown, ...latest].find((it) => it.id === id);
   const [whole, image] = [await fetchBlob(`/v1/post/files/${id}`), byId("viewed")];
-  if (id === latest?.id) knownId = id;
+  noteKnown([file]);
   URL.revokeObjectURL(image.src);
   image.src = URL.createObjectURL(whole);
   image.alt = `Picture from ${who(file)}, ${size(file.body.bytes)}`;

@@ -8,7 +8,7 @@ import { drawCharts } from "./chart.js";
 import { address, findRecipients, isTyping, knowRecipients, notePostIsBack, offerFiles, sendTask, spellGroup, suggestNames } from "./compose.js";
 import { ask, tell } from "./dialog.js";
 import { addRule, colourByField, fetchFields, rulePath, showFields } from "./fields.js";
-import { announceFile, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
+import { MOST_ANNOUNCED, announceFiles, closeViewer, openNewFile, showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
 import * as layers from "./layers.js";
@@ -59,7 +59,7 @@ async function refresh() {
       get("/v1/post/health", { ...(only.node ? only : healthFilter), max: mostHealth }),
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
-      get("/v1/post/files", { max: 1 }),
+      get("/v1/post/files", { max: MOST_ANNOUNCED }),
       mapped && get(orderPath(mapped)).catch(() => null),
       fetchFields(only.node),
     ]);
@@ -76,13 +76,13 @@ async function refresh() {
     showFields(fields, node && who(node.properties));
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, last: lastFile.files[0], hasMore: files.length === mostFiles });
-    announceFile(lastFile.files[0]);
+    announceFiles(lastFile.files);
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
     const names = new Map(overview.nodes.map(([node, , , , name]) => [node, name]));
     showTasks({ ...tasks, ...orders }, filter, tasks.tasks.length === mostTasks, names, overview.status?.node);
     showOrders(orders, names);
     offerFiles(orders);
-    showProgress(order);
+    showProgress(order, orders);
     showNode(node, chosen);
   } catch (error) {
     if (thisRound !== round) return;
@@ -99,12 +99,11 @@ async function refresh() {
 function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, path }) {
   const { status } = overview;
   doubtAgesBeyond(overview.unsure_beyond_s);
-  const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
+  const nodes = overview.nodes.map(([node, role, heardS, place, name, isRetired]) => ({ node, role, heardS, place, name, isRetired }));
   document.body.classList.toggle("without-controls", overview.hide_controls);
   byId("name").textContent = status ? `${status.role} ${status.node}` : "";
   reach = status && status.role !== "post" ? `on this ${status.role} only` : "at every post";
-  const { unreached_posts: posts } = overview;
-  cutOff = status?.neighbours.length === 0 ? "cut off: no neighbour is in touch" : posts.length ? `cut off from post ${posts.join(", ")}` : "";
+  cutOff = whoIsCutOff(status, overview.unreached_posts.filter((post) => !nodes.some(({ node, isRetired }) => node === post && isRetired)));
   byId("rules-reach").textContent = reach;
   byId("history-partial").hidden = !nodes.some(({ node, role }) => role === "post" && node !== status?.node);
   showBanner(overview);
@@ -114,6 +113,12 @@ function showOverview(overview, taskCounts, groupSizes, spanS, { order, fields, 
   knowRecipients(nodes, groupSizes);
   groups.showGroups(groupSizes);
   drawCharts(overview.history, spanS);
+}
+
+function whoIsCutOff(status, unreachedPosts) {
+  if (status?.neighbours.length === 0) return "cut off: no neighbour is in touch";
+  if (status && status.role !== "post" && !status.reachable_posts.length) return "cut off: no path to any post";
+  return unreachedPosts.length ? `cut off from post ${unreachedPosts.join(", ")}` : "";
 }
 
 function showPulse() {
@@ -219,10 +224,10 @@ const ACTIONS = {
     mapped = key;
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
-  async cancelMember(node) {
+  async cancelMember(node, opener) {
     // Another order can be put on the map while the question is open.
     const path = `${orderPath(mapped)}/cancel?node=${node}`;
-    if (await ask(`Cancel this order for node ${node}?`)) await call("POST", path);
+    if (await ask(`Cancel this order for node ${node}?${opener.dataset.warning ?? ""}`)) await call("POST", path);
   },
   cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener),
   cancelOrder: (key, opener) => cancel(orderPath(key), opener),

@@ -256,7 +256,7 @@ export class FleetMap {
     tip.hidden = !mark;
     if (!mark) return;
     const heard = "acknowledged" in mark ? "raised an alert here" : mark.heardS == null ? "never heard" : `heard ${ago(mark.heardS)}`;
-    tip.textContent = [who(mark), heard, mark.remark].filter(Boolean).join("\n");
+    tip.textContent = [who(mark), mark.isRetired && "retired", heard, mark.remark].filter(Boolean).join("\n");
     tip.style.left = `${Math.min(x + 14, this.#width - tip.offsetWidth)}px`;
     tip.style.top = `${Math.max(0, y - 46)}px`;
   }

@@ -11,6 +11,7 @@ const OUTLINES = {
   drone: [[0, -2], [1.8, 1.3], [-1.8, 1.3]],
   truck: [[-1.3, -1.3], [1.3, -1.3], [1.3, 1.3], [-1.3, 1.3]],
   post: [[0, -2.5], [2.5, 0], [0, 2.5], [-2.5, 0]],
+  retired: [[0, -0.4], [1, -1.4], [1.4, -1], [0.4, 0], [1.4, 1], [1, 1.4], [0, 0.4], [-1, 1.4], [-1.4, 1], [-0.4, 0], [-1.4, -1], [-1, -1.4]],
 };
 /** Those that matter most are painted last, and so lie on top. */
 const TONES = [...BANDS.map((_, band) => `heard-${band}`).reverse(), ...["none", 0, 1, 2, 3, 4].map((level) => `level-${level}`)];
@@ -20,7 +21,7 @@ const MOST_LABELS = 300;
 export function paintNodes(pen, nodes, radius, selected) {
   const [sensors, others, chosen] = [TONES.map(() => new Path2D()), TONES.map(() => new Path2D()), new Path2D()];
   for (const node of nodes) {
-    const [outline, tone] = [OUTLINES[node.role], TONES.indexOf(node.tone ?? `heard-${node.band ?? bandOf(node.heardS)}`)];
+    const [outline, tone] = [OUTLINES[node.isRetired ? "retired" : node.role], TONES.indexOf(node.tone ?? `heard-${node.band ?? bandOf(node.isRetired ? null : node.heardS)}`)];
     if (outline) polygon(others[tone], node, outline, Math.max(radius, 2.4));
     else circle(sensors[tone], node, radius);
     if (selected.has(node.node)) circle(chosen, node, selected.size > 1 ? radius + 2 : 15);

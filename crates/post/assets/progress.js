@@ -1,12 +1,12 @@
 // The order that is being looked at: how far it has got, and who is missing.
 
-import { bar, pill } from "./tasks.js";
+import { bar, inWordsOf, pill, warnOfWaiting } from "./tasks.js";
 import { ago, button, byId, element, fill, note, number, who } from "./text.js";
 
 const MOST_LISTED = 200;
 /** Each with its colour on the map, as in `BANDS`. The last is for the nodes that the order is not for. */
 const KINDS = [
-  { band: 0, label: "have it", states: ["delivered", "done"] },
+  { band: 0, label: "delivered or done", states: ["delivered", "done"] },
   { band: 1, label: "waiting", states: ["held", "accepted", "handed_on"] },
   { band: 2, label: "not known", states: ["overdue", "in_doubt", "unknown"] },
   { band: 3, label: "failed, expired or refused", states: ["failed", "expired", "refused"] },
@@ -24,18 +24,19 @@ export function markMembers(nodes, order) {
   return nodes.map((node) => ({ ...node, band: kindOf(members.get(node.node)).band, remark: remark(members.get(node.node)) }));
 }
 
-export function showProgress(order) {
+export function showProgress(order, { orders }) {
   [byId("progress").hidden, byId("legend").hidden] = [!order, Boolean(order)];
   if (!order) return;
   const missing = order.members.filter((member) => kindOf(member) !== KINDS[0]).sort((a, b) => kindOf(b).band - kindOf(a).band);
-  const all = order.members.length;
-  byId("progress-title").textContent = `${order.file ?? order.body.text ?? order.key}: ${number(all - missing.length)} of ${number(all)} have it`;
+  const [all, failed] = [order.members.length, missing.filter(({ state }) => state === "failed").length];
+  const failures = failed ? `, and ${number(failed)} reported failure` : "";
+  byId("progress-title").textContent = `${order.file ?? order.body.text ?? order.key}: ${number(all - missing.length + failed)} of ${number(all)} have it${failures}`;
   const shares = bar(order.counts);
   for (const part of shares.children) part.style.setProperty("--tone", toneOf(kindOf({ state: part.className })));
   fill(byId("progress-bar"), [shares]);
   fill(byId("progress-legend"), KINDS.map((kind) => legendEntry(kind, order.members)));
   const rest = missing.length > MOST_LISTED ? [element("li", {}, note(`The map shows ${number(missing.length - MOST_LISTED)} more.`))] : [];
-  fill(byId("missing"), [...missing.slice(0, MOST_LISTED).map(missingRow), ...rest]);
+  fill(byId("missing"), [...missing.slice(0, MOST_LISTED).map((member) => missingRow(member, order, orders)), ...rest]);
 }
 
 function legendEntry(kind, members) {
@@ -45,8 +46,9 @@ function legendEntry(kind, members) {
   return entry;
 }
 
-function missingRow(member) {
+function missingRow(member, order, orders) {
   const heard = member.heard_s_ago == null ? "never heard" : `heard ${ago(member.heard_s_ago)}`;
-  const cancel = kindOf(member) === KINDS[1] ? button("link control", "cancelMember", member.node, "Cancel") : null;
-  return element("li", {}, button("link", "select", member.node, who(member)), " ", pill(member.state), " ", note(`${heard}; ${why(member)}`), " ", cancel);
+  const cancel = kindOf(member) === KINDS[1] ? warnOfWaiting(button("link control", "cancelMember", member.node, "Cancel"), order, orders) : null;
+  const reason = why(member).replace(/(?<=the earlier order ).*(?= has its file)/, (key) => inWordsOf(orders.find((it) => it.key === key)) ?? key);
+  return element("li", {}, button("link", "select", member.node, who(member)), " ", pill(member.state), " ", note(`${heard}; ${reason}`), " ", cancel);
 }

@@ -12,7 +12,8 @@ const SETBACK_S = 86400;
 /** The share of the store that is still free shortly before messages are refused. */
 const NEARLY_FULL = 0.25;
 
-export function showSummary({ status, missed, nodes, history, overdue_tasks, setback_s_ago }, taskCounts) {
+export function showSummary({ status, missed, nodes: all, history, overdue_tasks, setback_s_ago }, taskCounts) {
+  const nodes = all.filter((node) => !node.isRetired);
   // Control messages wait in a healthy mesh too, and are nobody's work.
   const owed = status.owed.reduce((sum, backlog) => sum + (backlog.class === "control" ? 0 : backlog.messages), 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
@@ -30,7 +31,8 @@ export function showSummary({ status, missed, nodes, history, overdue_tasks, set
   fill(byId("headlines"), headlines.map(headline));
   fill(byId("warnings"), warnings(status, missed, history, setback_s_ago).map((text) => element("li", {}, text)));
   showSignals(status);
-  fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
+  const retired = all.length > nodes.length ? [element("li", { className: "retired" }, "retired ", element("b", {}, number(all.length - nodes.length)))] : [];
+  fill(byId("legend"), [...BANDS.map(([, label], band) => legendEntry(label, band, nodes)), ...retired]);
 }
 
 function warnings(status, missed, history, setbackS) {

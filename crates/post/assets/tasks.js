@@ -18,6 +18,9 @@ const MEANINGS = {
 
 const words = (state) => state.replace("_", " ");
 export const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
+/** No row shows a task's id or an order's key, so one is named by its words if the page has them. */
+export const inWordsOf = (task) => task?.body?.text && `“${task.body.text}”`;
+const isFile = (task) => task.id.includes("-bulk-");
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
 /** `names` has each node's name, by its number. `me` is this post's. */
@@ -31,34 +34,35 @@ export function showTasks({ tasks, counts, orders }, filter, hasMore, names, me)
     ...(filter.to ? [chip("", "to", filter.to, `only to ${called(filter.to)} ×`, true)] : []),
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
-  fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to), task.from === (me ?? task.from))));
+  fill(byId("tasks"), tasks.map((task) => taskRow(task, called(task.to), task.from === (me ?? task.from), tasks)));
   const remark = tasks.length ? "" : "There are none.";
   fill(byId("tasks-note"), [...(hasMore ? [button("link", "olderTasks", "", "Older")] : []), ...(remark ? [note(` ${remark}`)] : [])]);
 }
 
-function taskRow(task, device, isOwn) {
+function taskRow(task, device, isOwn, tasks) {
   const isAlive = ["accepted", "handed_on"].includes(task.state);
   // One in doubt holds up its device's later tasks until it is cancelled.
   const canCancel = isAlive || task.blocks || ["in_doubt", "unknown"].includes(task.state);
   return row(
     task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
     button("link", "select", task.to, device),
-    element("span", { title: task.id }, !task.body ? note("not seen") : task.id.includes("-bulk-") ? note(`a file of ${size(task.body.bytes)}`) : excerpt(task.body)),
+    element("span", { title: task.id }, !task.body ? note("not seen") : isFile(task) ? note(`a file of ${size(task.body.bytes)}`) : excerpt(task.body)),
     pill(task.state),
-    detail(task, isAlive),
+    detail(task, isAlive, tasks),
     !isOwn ? note(`by post ${task.from}`) : canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
   );
 }
 
-function detail(task, isAlive) {
+function detail(task, isAlive, tasks) {
   if (task.result) return body(task.result);
-  if (task.blocks && !isAlive) return note(`Later tasks for this device wait until ${task.id} comes, ends or is cancelled.`);
+  if (task.blocks && !isAlive) return note(`Later tasks for this device wait until this one comes, ends or is cancelled.`);
   if (isAlive) {
     const left = task.lifetime_s == null ? "" : `${duration(Math.max(0, task.lifetime_s - task.sent_s_ago))} left. `;
-    return note(left + (task.waiting_for ? `Waits for ${task.waiting_for}.` : ""));
+    const reason = task.waiting_for?.replace(/\d+-\d+-task-[\w-]+/g, (id) => inWordsOf(tasks.find((it) => it.id === id)) ?? id);
+    return note(left + (reason ? `Waits for ${reason}.` : ""));
   }
   const wasTooLate = ["delivered", "done", "failed"].includes(task.state);
-  return note((task.cancelled ? (wasTooLate ? "Cancelled too late. " : "Cancelled. ") : "") + MEANINGS[task.state]);
+  return note((task.cancelled ? (wasTooLate ? "Cancelled too late. " : "Cancelled. ") : "") + (isFile(task) ? MEANINGS[task.state].replace("have run", "have arrived").replace("not run", "not arrive") : MEANINGS[task.state]));
 }
 
 export function showOrders({ orders, has_older }, names) {
@@ -87,8 +91,8 @@ export function nameFile(order, orders) {
   return namesakes.length > 1 ? `${order.file} (${namesakes.indexOf(order) + 1} of ${namesakes.length}, sent ${ago(order.sent_s_ago)})` : order.file;
 }
 
-function cancelButton(order, orders) {
-  const made = button("", "cancelOrder", order.key, "Cancel");
+/** Gives a button that cancels the order a warning of the tasks that wait for its file. */
+export function warnOfWaiting(made, order, orders) {
   const waiting = orders.filter(({ after, counts }) => after === order.key && counts.held).map(({ body }) => body.text ?? "a task");
   if (waiting.length) made.dataset.warning = `\n\nFor those that lack the file, this also cancels what waits for it: ${waiting.join("; ")}`;
   return made;
@@ -104,6 +108,6 @@ function orderRow(order, orders, names) {
     order.file ? element("span", {}, body(nameFile(order, orders)), " ", note(size(order.body.bytes))) : element("span", {}, excerpt(order.body), awaited && note(` after ${nameFile(awaited, orders)}`)),
     order.cancelled && !["delivered", "done"].includes(order.state) ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
     element("div", {}, bar(order.counts), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend), " ", button("link", "mapOrder", order.key, "Map")),
-    order.counts.held || order.counts.accepted || order.counts.handed_on ? cancelButton(order, orders) : null,
+    order.counts.held || order.counts.accepted || order.counts.handed_on ? warnOfWaiting(button("", "cancelOrder", order.key, "Cancel"), order, orders) : null,
   );
 }

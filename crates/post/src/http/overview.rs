@@ -55,9 +55,9 @@ struct Overview<'a> {
     history: Vec<(f64, Sample)>,
 }
 
-/// A node, its role, whole seconds since it was heard, its latitude and longitude, and its name.
+/// A node, its role, whole seconds since it was heard, its latitude and longitude, its name, and whether it is retired.
 #[derive(Serialize)]
-struct Dot<'a>(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>, Option<&'a str>);
+struct Dot<'a>(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>, Option<&'a str>, bool);
 
 /// One node's alerts.
 #[derive(Serialize)]
@@ -85,7 +85,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
     post.with(|picture, now| {
         let dots = picture.nodes.all().map(|known| {
             let heard_s = known.alive.map(|at| now.since(at).as_secs());
-            Dot(known.node, known.role, heard_s, known.place.map(degrees), known.name)
+            Dot(known.node, known.role, heard_s, known.place.map(degrees), known.name, known.is_retired)
         });
         let overview = Overview {
             hide_controls: post.hide_controls,

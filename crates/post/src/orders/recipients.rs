@@ -64,8 +64,17 @@ impl Post {
             }
             _ => self.with(|picture, _| match self.others_named(picture, term) {
                 Some(members) => Ok(members),
-                None => self.listed(picture, term).ok_or_else(|| unknown("group", term)),
+                None => self.listed(picture, term).map_or_else(|| self.called(picture, term), Ok),
             }),
+        }
+    }
+
+    fn called(&self, picture: &Picture, name: &str) -> Result<BTreeSet<NodeId>, Failure> {
+        let nodes = self.those(picture, |known| known.name.is_some_and(|it| it.eq_ignore_ascii_case(name)));
+        match nodes.len() {
+            0 => Err(unknown("group", name)),
+            1 => Ok(nodes),
+            many => Err(Failure::bad_request(format!("{many} nodes are called {name:?}; give a number"))),
         }
     }
 

@@ -146,7 +146,7 @@ impl Picture {
     pub fn hear_from(&mut self, location: Option<Location>, message: &Delivery, in_doubt: bool, now: Moment) {
         let (source, mut heard) = (message.id.flow.source, Heard::of(message, now));
         self.nodes.hear(&heard);
-        message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
+        message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.sent(), health));
         let moves = self.nodes.get(source).is_some_and(|known| known.moves());
         heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
         let body = message.body.as_deref();

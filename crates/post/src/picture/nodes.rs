@@ -4,6 +4,7 @@ mod fixes;
 mod order;
 mod paths;
 mod shared;
+mod stays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -50,6 +51,9 @@ struct Sighting {
     alive: Option<Moment>,
     reading: Option<Heard>,
     place: Option<Place>,
+    /// Unless it is a carrier, the first fix from each place where it has stood, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    stays: Vec<Place>,
     health: Option<Checkup>,
     revoked: Option<Revoked>,
 }
@@ -175,6 +179,11 @@ impl Heard {
         !source_moves || !self.body.text.as_deref().is_some_and(fixes::speaks_of_a_place)
     }
 
+    /// When its source was running, which can be long after it was taken.
+    pub fn sent(&self) -> Moment {
+        self.at.plus(Duration::from_secs(self.prior_age_s.unwrap_or(0)))
+    }
+
     pub fn taken(&self) -> Taken {
         Taken { id: self.id, at: self.at, prior_age_s: self.prior_age_s }
     }
@@ -255,7 +264,7 @@ impl Nodes {
     pub fn place_at(&self, node: NodeId, at: Moment) -> Option<Place> {
         let known = self.get(node)?;
         if !known.moves() {
-            return known.place;
+            return self.stay_at(known, at);
         }
         let trail = self.trails.get(&node).into_iter().flat_map(BTreeMap::values).copied();
         let fixes = trail.chain(known.sure_place()).filter(|fix| fix.may_precede(at));
@@ -312,8 +321,9 @@ impl Nodes {
             trail.insert((at, heard.id), fix);
             (trail.len() > MOST_FIXES).then(|| trail.pop_first());
         }
+        heard.place.inspect(|&fix| self.note_stay(source, fix));
         let sighting = self.sightings.edit_or_default(source);
-        sighting.alive = sighting.alive.max(Some(at));
+        sighting.alive = sighting.alive.max(Some(heard.sent()));
         if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(|old| heard.is_after(old)) {
             sighting.reading = Some(heard.clone());
         }
@@ -358,6 +368,28 @@ mod tests {
     fn a_carried_reading_shows_life_when_it_was_taken_and_not_when_it_came() {
         assert_eq!(after(&[]).get(DRONE).unwrap().alive, None);
         assert_eq!(after(&[message("reading", 0, 600, "")]).get(DRONE).unwrap().alive, Some(Moment(400_000)));
+    }
+
+    #[test]
+    fn a_reading_that_is_dated_back_shows_life_when_it_was_sent_at_every_post() {
+        let old = Delivery { prior_age: Some(Duration::from_secs(900)), ..message("reading", 0, 910, "") };
+        let mut other = after(&[]);
+        other.adopt_reading(DRONE, Heard::of(&old, NOW));
+        for nodes in [after(&[old]), other] {
+            assert_eq!(nodes.get(DRONE).unwrap().alive, Some(Moment(990_000)));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a crash makes it seem older")]
+    fn a_neighbours_last_sign_of_life_outlasts_a_crash() {
+        let (mut nodes, mut saved) = (after(&[]), Vec::new());
+        for at in [60_000, 105_000] {
+            nodes.note_alive(DRONE, Moment(at));
+            nodes.take_rows(Which::Changed, &mut saved);
+        }
+        let restarted = Nodes::load([].into_iter(), &[], &saved).unwrap();
+        assert_eq!(restarted.get(DRONE).unwrap().alive, Some(Moment(105_000)), "a crash makes it seem older");
     }
 
     #[test]

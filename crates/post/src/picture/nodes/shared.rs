@@ -12,11 +12,12 @@ impl Nodes {
     }
 
     pub fn adopt_reading(&mut self, node: NodeId, reading: Heard) {
-        self.adopt_alive(node, reading.at);
+        self.adopt_alive(node, reading.sent());
         self.sightings.edit_or_default(node).reading = Some(reading);
     }
 
     pub fn adopt_place(&mut self, node: NodeId, place: Place) {
+        self.note_stay(node, place);
         self.sightings.edit_or_default(node).place = Some(place);
     }
 
