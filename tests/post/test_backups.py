@@ -216,7 +216,8 @@ def test_the_console_frees_the_tasks_behind_one_that_the_restored_post_has_lost(
     rig.restart(1).send(Outgoing(2, "evacuate", "task"))
     eventually(lambda: post.status()["blocking_tasks"])
     log_in(page, rig)
-    page.locator("#tasks tr", has_text="fly north").get_by_role("button", name="Cancel").click()
+    blocker = page.locator("#tasks tr", has=page.get_by_text("fly north", exact=True))
+    blocker.get_by_role("button", name="Cancel").click()
     bodies = []
     while b"evacuate" not in bodies:
         position = (entries := next_entries(device, position)).next
