@@ -6,14 +6,16 @@ use std::ops::Deref;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use embermesh_store::{FolderDisk, LogStore, PeekDisk, RecordId, Store};
+use embermesh_store::{FolderDisk, LogStore, MAX_RECORD_BYTES, PeekDisk, RecordId, Store};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Over twice what the tables hold when each is at its bound.
 const CAP_BYTES: u64 = 1 << 30;
+/// What a part's record needs besides the row's name and its share of the value.
+const PART_LABEL_BYTES: usize = 64;
 
-/// A row's table and key, with its value unless it was removed. Keys and values are JSON, which has no raw newline.
+/// A row's table and key, with its value unless it was removed. Keys and values are JSON, which has no raw newline or tab.
 #[derive(Clone)]
 pub struct Row {
     pub name: String,
@@ -105,6 +107,26 @@ pub(crate) fn json(value: &impl Serialize) -> String {
 pub struct Shelf {
     store: Box<dyn Store>,
     records: HashMap<String, RecordId>,
+    /// The rows that are too long for one record. Each part is labelled with the name, its number and their count.
+    long_rows: HashMap<String, Vec<RecordId>>,
+}
+
+/// The parts that have been found of a long row, by their count and their number.
+type Parts = BTreeMap<(usize, usize), (RecordId, String)>;
+
+fn name_and_place(label: &str) -> Option<(&str, (usize, usize))> {
+    let (name, place) = label.split_once('\t')?;
+    let (number, count) = place.split_once('/')?;
+    Some((name, (count.parse().ok()?, number.parse().ok()?)))
+}
+
+fn parts_of(mut value: &str, most_bytes: usize) -> Vec<&str> {
+    let next = || {
+        let (part, rest) = value.split_at(value.floor_char_boundary(most_bytes));
+        value = rest;
+        Some(part).filter(|part| !part.is_empty())
+    };
+    std::iter::from_fn(next).collect()
 }
 
 impl Shelf {
@@ -114,15 +136,32 @@ impl Shelf {
         disk.bolt();
         let mut store = Box::new(LogStore::open(disk, CAP_BYTES)?);
         let (mut records, mut rows, mut outdated) = (HashMap::new(), Vec::new(), Vec::new());
+        let (mut found, mut long_rows) = (HashMap::<String, Parts>::new(), HashMap::new());
         store.scan(&mut |id, record| {
-            if let Some((name, value)) = String::from_utf8_lossy(record).split_once('\n') {
-                outdated.extend(records.insert(name.to_owned(), id));
-                rows.push(Row { name: name.to_owned(), value: Some(value.to_owned()) });
+            let record = String::from_utf8_lossy(record);
+            let Some((label, value)) = record.split_once('\n') else { return };
+            if let Some((name, place)) = name_and_place(label) {
+                let former = found.entry(name.to_owned()).or_default().insert(place, (id, value.to_owned()));
+                outdated.extend(former.map(|(id, _)| id));
+            } else {
+                outdated.extend(records.insert(label.to_owned(), id));
+                rows.push(Row { name: label.to_owned(), value: Some(value.to_owned()) });
             }
         });
+        for (name, parts) in found {
+            // Damage to a part costs its row, as damage to a short row does.
+            let is_whole = parts.keys().all(|&(count, _)| count == parts.len());
+            let (ids, value): (Vec<_>, String) = parts.into_values().unzip();
+            if is_whole && !records.contains_key(&name) {
+                rows.push(Row { name: name.clone(), value: Some(value) });
+                long_rows.insert(name, ids);
+            } else {
+                outdated.extend(ids);
+            }
+        }
         // A backup that was unpacked over the folder brings these back, and each would outlast its row's removal.
         outdated.into_iter().for_each(|id| store.remove(id));
-        Ok((Self { store, records }, rows))
+        Ok((Self { store, records, long_rows }, rows))
     }
 
     /// Takes no lock and changes nothing.
@@ -136,15 +175,22 @@ impl Shelf {
     /// Takes effect with the next write.
     pub fn clear(&mut self) {
         self.records.drain().for_each(|(_, id)| self.store.remove(id));
+        self.long_rows.drain().flat_map(|(_, ids)| ids).for_each(|id| self.store.remove(id));
     }
 
     /// Syncs all of the rows or none. A shelf that failed is gone, since only opening it again tells what it holds.
     pub fn write(mut self, rows: Vec<Row>) -> Result<Self> {
         for Row { name, value } in rows {
-            if let Some(old) = self.records.remove(&name) {
-                self.store.remove(old);
-            }
-            if let Some(value) = value {
+            let old = self.long_rows.remove(&name).into_iter().flatten().chain(self.records.remove(&name));
+            old.for_each(|id| self.store.remove(id));
+            let Some(value) = value else { continue };
+            let parts = parts_of(&value, MAX_RECORD_BYTES.saturating_sub(name.len() + PART_LABEL_BYTES));
+            if parts.len() > 1 {
+                let put =
+                    |(number, part)| self.store.put(format!("{name}\t{number}/{}\n{part}", parts.len()).as_bytes());
+                let ids = parts.iter().enumerate().map(put).collect::<Result<_, _>>()?;
+                self.long_rows.insert(name, ids);
+            } else {
                 let id = self.store.put(format!("{name}\n{value}").as_bytes())?;
                 self.records.insert(name, id);
             }
@@ -168,6 +214,24 @@ mod tests {
         let (shelf, _) = Shelf::open(folder.path()).unwrap();
         drop(shelf.write(vec![Row { name: "north".into(), value: None }]).unwrap());
         assert!(Shelf::open(folder.path()).unwrap().1.is_empty());
+    }
+
+    #[test]
+    fn a_row_of_any_length_comes_back_whole_or_not_at_all() {
+        let folder = tempfile::tempdir().unwrap();
+        let reopen = || Shelf::open(folder.path()).unwrap();
+        let write = |value| reopen().0.write(vec![Row { name: "order".into(), value }]).unwrap();
+        for length in [900_000, 400_000, 3, 349_520, 400_000] {
+            drop(write(Some("火".repeat(length))));
+            assert!(reopen().1.into_iter().map(|row| row.value).eq([Some("火".repeat(length))]), "{length}");
+        }
+        drop(write(None));
+        assert!(reopen().1.is_empty());
+
+        let mut shelf = write(Some("火".repeat(900_000)));
+        shelf.store.remove(shelf.long_rows["order"][1]);
+        drop(shelf.write(Vec::new()).unwrap());
+        assert!(reopen().1.is_empty());
     }
 
     #[test]
