@@ -42,6 +42,8 @@ const FILE_MIRRORS: u64 = 73;
 const SMALL_MIRRORS: u64 = 77;
 const OWN: u64 = 80;
 const PASSING: u64 = 86;
+/// So that posts can tell each other of a fire, whatever their readings have filled.
+const SERVICES_ALERTS: u64 = 89;
 const URGENT: u64 = 91;
 /// A node's own unread reports, which a full store must not leave on one disk.
 const OWN_REPORTS: u64 = 92;
@@ -270,6 +272,11 @@ impl<'a> Room<'a> {
     pub fn room_for_unread_spares(&self) -> u64 {
         let level = if self.role.is_carrier() { UNREAD_ON_A_CARRIER } else { COPIES };
         (self.share(level) + self.retained_bytes()).saturating_sub(self.vault.store().used_bytes())
+    }
+
+    /// Whether a service's message fits. It leaves the last room for the application's tasks and alerts.
+    pub fn fits_on_port(&self, class: Class, bytes: u64) -> Result<(), Full> {
+        self.fits(if class == Class::Alert { SERVICES_ALERTS } else { OWN }, bytes)
     }
 
     /// Whether a port that holds so much must take no further message. The last that it took may have gone beyond.

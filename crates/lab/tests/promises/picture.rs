@@ -491,14 +491,12 @@ fn sharing_delays_no_reading_under_a_duty_cycle_of_a_tenth() {
 }
 
 #[test]
-#[should_panic(expected = "an alert waited")]
 fn an_alert_crosses_within_a_minute_under_a_duty_cycle() {
     let (_, alert_s) = waits_under(0.1);
     assert!(alert_s < 60, "an alert waited {alert_s} s");
 }
 
 #[test]
-#[should_panic(expected = "the alert is not shown")]
 fn an_alert_crosses_a_metered_link_that_bars_files() {
     let [with_files, without] = [Bar::Nothing, Bar::Files].map(|bar| {
         let mut workload = Harness::workload(&[Role::Post; 2]);

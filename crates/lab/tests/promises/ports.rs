@@ -56,7 +56,7 @@ fn flood(mesh: &mut Harness, from: u32, to: u32, port: Port) -> (Vec<u32>, Refus
     ((0..end).collect(), refusal)
 }
 
-fn with_stores(nodes: &[(Role, u64)]) -> Harness {
+pub fn with_stores(nodes: &[(Role, u64)]) -> Harness {
     let mut workload = Harness::workload(&nodes.iter().map(|&(role, _)| role).collect::<Vec<_>>());
     workload.nodes.iter_mut().zip(nodes).for_each(|(node, &(_, bytes))| node.storage_bytes = bytes);
     Harness::of(workload, Options::default())
@@ -338,7 +338,10 @@ fn a_service_cannot_fill_its_own_store_and_one_lost_peer_does_not_stop_it() {
 fn a_full_source_refuses_a_service_and_keeps_its_last_room_for_the_applications_alerts() {
     let mut mesh = with_stores(&[(Post, 4_000_000), (Sensor, 200_000)]);
     let (readings, _) = mesh.fill(2, 1);
-    assert_eq!(mesh.send_on(2, PORT, message(1, Alert, 6, 1000)), Err(Refusal::StoreFull));
+    assert_eq!(mesh.send_on(2, PORT, message(1, Bulk, 6, 1000)), Err(Refusal::StoreFull));
+    let mut send_alert = |to| mesh.send_on(2, PORT, message(to, Alert, 6, 2000));
+    assert_eq!(send_alert(77), Ok(()));
+    assert_eq!((78..99).find_map(|to| send_alert(to).err()), Some(Refusal::StoreFull));
     mesh.send(2, 1, Alert, &[0; 1000], DAY_S).unwrap();
     mesh.connect(1, 2);
     mesh.run_for(200.0);
@@ -347,7 +350,7 @@ fn a_full_source_refuses_a_service_and_keeps_its_last_room_for_the_applications_
 }
 
 #[test]
-fn a_full_destination_gets_the_message_once_it_has_room() {
+fn a_full_destination_gets_an_alert_at_once_and_the_rest_once_it_has_room() {
     let mut mesh = with_stores(&[(Post, 200_000), (Sensor, 4_000_000)]);
     mesh.act(1, [Action::StopApplication]);
     mesh.connect(1, 2);
@@ -356,9 +359,9 @@ fn a_full_destination_gets_the_message_once_it_has_room() {
     for (class, number, len) in [(Alert, 0, 2000), (Bulk, 1, 2000), (Bulk, 2, 60_000)] {
         mesh.send_on(2, PORT, message(1, class, number, len)).unwrap();
     }
-    assert!(serve_for(&mut mesh, 1, PORT, 120).is_empty());
+    assert_eq!(serve_for(&mut mesh, 1, PORT, 120), [0]);
     mesh.act(1, [Action::StartApplication]);
-    assert_eq!((serve_for(&mut mesh, 1, PORT, 300), mesh.received(1)), (vec![0, 1, 2], readings));
+    assert_eq!((serve_for(&mut mesh, 1, PORT, 300), mesh.received(1)), (vec![1, 2], readings));
 }
 
 #[test]

@@ -28,7 +28,7 @@ impl Destination<'_> {
         if !has_begun && self.ports.is_full(port, room) {
             return Err(Reason::StoreFull);
         }
-        room.fits_as_own(piece.sealed.len() as u64)?;
+        room.fits_on_port(id.class, piece.sealed.len() as u64)?;
         self.ports.flows.insert(id, port);
         Ok(())
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embermesh_api::{MAX_PORT_MESSAGE_BYTES, PortSubmission, Refusal};
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Port, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Port, Wire};
 use embermesh_wire::piece::Extension;
 
 use super::accept::{Draft, check_lifetime, stored_bytes};
@@ -33,7 +33,7 @@ impl Source<'_> {
             return Err(Refusal::TooLarge { limit_bytes: MAX_PORT_MESSAGE_BYTES });
         }
         check_lifetime(lifetime)?;
-        self.admit_on_port(port, to, len)?;
+        self.admit_on_port(port, to, class, len)?;
         let flow = FlowId { destination: to, source: self.io.me, class, epoch: epoch_of(self.io.epoch, port) };
         let id = MessageId { flow, seq: self.outbox.numbers.next_seq(flow) };
         let mut draft = self.number(id, IdSource::Next, lifetime, len);
@@ -55,19 +55,19 @@ impl Source<'_> {
         backlog
     }
 
-    /// Whatever its class, it stops where the application's readings do, and leaves the room for tasks and alerts.
-    fn admit_on_port(&mut self, port: Port, to: NodeId, len: u64) -> Result<(), Refusal> {
+    /// Files that are stuck on their way to a node leave room for an alert to it.
+    fn admit_on_port(&mut self, port: Port, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
         let (for_all, bytes) = (self.io.flows.census().own_bytes_on(port), stored_bytes(len, 0));
-        let for_it: u64 =
-            sent_on(port, self.io.me, self.io.flows.range(flows_to(to))).map(|(_, flow)| flow.bytes()).sum();
+        let flows = self.io.flows.range(flows_to(to)).filter(|(id, _)| id.class == class || class == Class::Bulk);
+        let for_it: u64 = sent_on(port, self.io.me, flows).map(|(_, flow)| flow.bytes()).sum();
         let room = self.room();
         if room.fills_port_share(for_all) || room.fills_port_share(DESTINATIONS_PER_SHARE * for_it) {
             return Err(Refusal::PortFull);
         }
-        if room.fits_as_own(bytes).is_err() {
+        if room.fits_on_port(class, bytes).is_err() {
             self.clearing().evict_spares(bytes);
         }
-        self.room().fits_as_own(bytes).map_err(|full| self.room().refusal_for(full, len))
+        self.room().fits_on_port(class, bytes).map_err(|full| self.room().refusal_for(full, len))
     }
 }
 

@@ -2,13 +2,15 @@
 //!
 //! Facts go only to a post that has asked, and it asks one post at a time. So each fact reaches it about once, and a path
 //! that is slow or cut carries less, not more.
+//!
+//! The picture travels as files do. Where those are slow, barred or without room, alerts are asked for apart, and travel as alerts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_api::status::Status;
 use embermesh_api::{PortMessage, PortSubmission};
-use embermesh_bundle::{Class, Malformed, NodeId, Role, Wire};
+use embermesh_bundle::{Class, Malformed, NodeId, PIECE_BYTES, Role, Wire};
 
 use super::fact::{Fact, Start, Topic, Writer};
 use super::ledger::{Claims, Ledger};
@@ -39,6 +41,9 @@ const CARRIAGE_BYTES: usize = 200;
 const BEST_RATIO: usize = 8;
 /// Claims that are left out only cost repeats, and these many fit in a message.
 const MOST_CLAIMS: usize = 2000;
+/// These leave room for the rest of a message of the class of alerts, which is one piece.
+const MOST_CLAIMS_FOR_ALERTS: usize = 64;
+const MOST_ROOM_FOR_ALERTS: usize = 1200;
 
 #[derive(Default)]
 pub struct Exchange {
@@ -96,14 +101,19 @@ struct Peer {
     /// What it has claimed in its asks, and in which start.
     claims: Option<(Start, Claims)>,
     distances: BTreeMap<NodeId, u32>,
-    /// With when it came.
-    last_ask: Option<(Ask, Moment)>,
+    /// With when it came, and in which class.
+    last_ask: Option<(Ask, Moment, Class)>,
     answer_again_at: Option<Moment>,
     spared: Duration,
     has_spoken: bool,
     has_news: bool,
     asked_at: Moment,
     pending: Option<Pending>,
+    /// An ask for alerts alone, which waits for no other.
+    pending_alerts: Option<Pending>,
+    asked_for_alerts_at: Moment,
+    /// The last ask for the whole picture was refused here, or had no answer in time.
+    do_files_fail: bool,
     /// How many asks in a row have had no answer in time.
     misses: u32,
     /// The ledger's last turn that it has been nudged about.
@@ -128,7 +138,6 @@ impl Default for Session {
 struct Pending {
     serial: u64,
     claims: Vec<(Writer, u64)>,
-    is_for_alerts: bool,
     until: Moment,
 }
 
@@ -144,7 +153,7 @@ impl Exchange {
         for (post, peer) in &mut self.peers {
             let way = ways.get(post).copied();
             if way.is_some_and(|way| peer.way.is_none_or(|old| way.is_of_a_better_kind_than(old))) {
-                (peer.has_news, peer.pending) = (true, None);
+                peer.ask_afresh();
             }
             peer.way = way;
         }
@@ -153,7 +162,10 @@ impl Exchange {
     /// What to send now. Call it several times a second, and after each message.
     pub fn poll(&mut self, picture: &mut Picture, now: Moment) -> Vec<PortSubmission> {
         for peer in self.peers.values_mut() {
-            peer.misses += u32::from(peer.pending.take_if(|pending| pending.until <= now).is_some());
+            let [whole, alerts] =
+                [&mut peer.pending, &mut peer.pending_alerts].map(|it| it.take_if(|it| it.until <= now).is_some());
+            peer.misses += u32::from(whole || alerts);
+            whole.then(|| peer.fall_back_on_alerts(now));
         }
         let sources = self.sources();
         if sources.is_empty() {
@@ -195,8 +207,8 @@ impl Exchange {
             return None;
         }
         (peer.nudged, peer.nudged_at) = (news, now);
-        budget.spend(way.price_in_air(CARRIAGE_BYTES), now);
-        Some(submission(post, &Packet::Nudge, Some(way)))
+        budget.pay(way, CARRIAGE_BYTES, true, now);
+        Some(submission(post, &Packet::Nudge, Class::Alert, Some(way)))
     }
 
     fn ask_next(&mut self, mut sources: Vec<(NodeId, Way)>, picture: &Picture, now: Moment) -> Option<PortSubmission> {
@@ -208,26 +220,31 @@ impl Exchange {
         let due = |peer: &Peer| peer.asked_at.plus(peer.spared);
         sources.sort_by_key(|(post, _)| (due(&self.peers[post]), post.0.wrapping_sub(me.0)));
         for &(post, way) in &sources {
-            let (peer, topics) = (&self.peers[&post], self.topics_for(post, way, &sources));
+            let (peer, mut topics) = (&self.peers[&post], self.topics_for(post, way, &sources));
             let is_under_way = |topic: &Topic| peer.session.passes[*topic as usize].is_under_way();
             let is_pressing = peer.has_news || is_under_way(&Topic::Alerts);
             let is_its_turn = now >= self.next_turn
                 && now.since(peer.asked_at) >= SAME_POST_AFTER
                 && (!way.is_narrow || self.budgets.narrow_turns.allows(now));
-            let is_due = is_pressing || is_its_turn || topics.iter().any(is_under_way);
-            if peer.pending.is_some() || !is_due {
-                continue;
+            let are_alerts_apart = way.is_narrow || peer.do_files_fail;
+            if are_alerts_apart
+                && is_pressing
+                && peer.pending_alerts.is_none()
+                && self.budgets.of(way, true).allows(now)
+            {
+                return self.ask(post, way, None, &picture.ledger, now);
             }
-            if self.budgets.of(way, false).allows(now) {
+            // They would come twice.
+            topics.retain(|&topic| topic != Topic::Alerts || peer.pending_alerts.is_none());
+            let is_due =
+                (peer.has_news && peer.pending_alerts.is_none()) || is_its_turn || topics.iter().any(is_under_way);
+            if is_due && peer.pending.is_none() && self.budgets.of(way, false).allows(now) {
                 if is_its_turn {
                     self.next_turn = now.plus(TURN);
                     let price = way.price_in_air(4 * CARRIAGE_BYTES) * IDLE_PART;
                     way.is_narrow.then(|| self.budgets.narrow_turns.spend(price, now));
                 }
                 return self.ask(post, way, Some(&topics), &picture.ledger, now);
-            }
-            if is_pressing && self.budgets.of(way, true).allows(now) {
-                return self.ask(post, way, None, &picture.ledger, now);
             }
         }
         None
@@ -255,21 +272,30 @@ impl Exchange {
         let (peer, is_for_alerts) = (self.peers.get_mut(&post)?, topics.is_none());
         self.serial += 1;
         let cursor = |&topic: &Topic| peer.session.passes[topic as usize].cursor;
+        let (class, most_claims, most_room) = match is_for_alerts {
+            true => (Class::Alert, MOST_CLAIMS_FOR_ALERTS, MOST_ROOM_FOR_ALERTS),
+            false => (Class::Bulk, MOST_CLAIMS, MOST_ROOM),
+        };
+        let claims = ledger.claims_beyond(&peer.session.told);
         let ask = Ask {
             asker: ledger.me?.1,
             answerer: peer.session.answerer,
-            claims: ledger.claims_beyond(&peer.session.told).take(MOST_CLAIMS).collect(),
+            claims: claims.filter(|(it, _)| !is_for_alerts || it.topic == Topic::Alerts).take(most_claims).collect(),
             serial: self.serial,
-            room: (way.room() >> peer.misses.min(8)).max(LEAST_ROOM),
+            room: (way.room() >> peer.misses.min(8)).clamp(LEAST_ROOM, most_room),
             cursors: topics.unwrap_or(&[Topic::Alerts]).iter().map(cursor).collect(),
         };
         let doublings = peer.misses.min(if peer.has_spoken { MOST_DOUBLINGS } else { MOST_DOUBLINGS_FOR_A_STRANGER });
         let until = now.plus((PATIENCE + 4 * way.airtime(ask.room + 4 * CARRIAGE_BYTES)) * (1 << doublings));
-        peer.pending = Some(Pending { serial: ask.serial, claims: ask.claims.clone(), is_for_alerts, until });
-        (peer.asked_at, peer.has_news) = (now, false);
+        let pending = Some(Pending { serial: ask.serial, claims: ask.claims.clone(), until });
+        match is_for_alerts {
+            true => (peer.pending_alerts, peer.asked_for_alerts_at) = (pending, now),
+            false => (peer.pending, peer.asked_at) = (pending, now),
+        }
+        peer.has_news &= ask.cursors.iter().all(|cursor| cursor.topic != Topic::Alerts);
         self.awaited = (peer.misses == 0).then_some((post, now.plus(TURN)));
-        let message = submission(post, &Packet::Ask(ask), Some(way));
-        self.budgets.of(way, is_for_alerts).spend(way.price(message.body.len() + CARRIAGE_BYTES, is_for_alerts), now);
+        let message = submission(post, &Packet::Ask(ask), class, Some(way));
+        self.budgets.of(way, is_for_alerts).pay(way, message.body.len() + CARRIAGE_BYTES, is_for_alerts, now);
         Some(message)
     }
 
@@ -277,11 +303,12 @@ impl Exchange {
         let distances = self.peers.iter().filter_map(|(&post, peer)| Some((post, peer.way?.distance()))).collect();
         let peer = self.peers.get_mut(&post)?;
         peer.answer_again_at = None;
-        let mut answer = peer.answer(peer.last_ask.clone()?.0, distances, picture.ledger.me?.1, &picture.ledger, now);
+        let (ask, _, class) = peer.last_ask.clone()?;
+        let mut answer = peer.answer(ask, distances, picture.ledger.me?.1, &picture.ledger, now);
         if let Packet::Answer(answer) = &mut answer {
             answer.load = self.load.add(answer.facts.len(), now);
         }
-        Some(submission(post, &answer, peer.way))
+        Some(submission(post, &answer, class, peer.way))
     }
 
     /// The node has refused this message, as it does until the notices of earlier ones have come. An answer is then made
@@ -289,11 +316,15 @@ impl Exchange {
     pub fn handle_refusal(&mut self, message: &PortSubmission, now: Moment) {
         let (Some(peer), again_at) = (self.peers.get_mut(&message.to), now.plus(AGAIN_AFTER)) else { return };
         match Packet::from_bytes(&message.body) {
-            Ok(Packet::Answer(_)) if peer.last_ask.as_ref().is_some_and(|(_, at)| now.since(*at) < PATIENCE) => {
+            Ok(Packet::Answer(_)) if peer.last_ask.as_ref().is_some_and(|(_, at, _)| now.since(*at) < PATIENCE) => {
                 peer.answer_again_at = Some(again_at);
             }
             // The other post has not failed to answer.
-            Ok(Packet::Ask(_)) => (peer.pending, self.awaited) = (None, Some((message.to, again_at))),
+            Ok(Packet::Ask(ask)) => {
+                self.awaited = Some((message.to, again_at));
+                peer.pending_alerts.take_if(|pending| pending.serial == ask.serial);
+                peer.pending.take_if(|pending| pending.serial == ask.serial).map(|_| peer.fall_back_on_alerts(now));
+            }
             _ => {}
         }
     }
@@ -313,31 +344,39 @@ impl Exchange {
         };
         let (packet, peer) = (Packet::from_bytes(&message.body)?, self.peers.entry(post).or_default());
         if !std::mem::replace(&mut peer.has_spoken, true) && peer.misses > 0 {
-            peer.pending = None;
+            (peer.pending, peer.pending_alerts) = (None, None);
         }
         picture.publish(now);
         match packet {
             Packet::Nudge => peer.has_news = true,
-            Packet::BeginAgain => (peer.session, peer.pending, peer.has_news) = (Session::default(), None, true),
+            Packet::BeginAgain => {
+                peer.session = Session::default();
+                peer.ask_afresh();
+            }
             // Its sender has given up on it, and asked again.
             Packet::Ask(ask) if message.age > lifetime(peer.way, ask.room.min(MOST_ROOM)) => {}
             Packet::Ask(ask) => {
-                peer.last_ask = Some((ask, now));
+                peer.last_ask = Some((ask, now, message.id.flow.class));
                 return Ok(self.answer(post, picture, now));
             }
             Packet::Answer(answer) if answer.asker == start => {
                 // A fact keeps the age that it is given here, so an answer whose age is a guess is asked for again.
-                let is_awaited = peer.pending.as_ref().is_some_and(|pending| pending.serial == answer.serial);
-                if !is_awaited && message.age > message.least_age + PATIENCE {
+                let is_for = |pending: &Option<Pending>| pending.as_ref().is_some_and(|it| it.serial == answer.serial);
+                let asked_at = [(&peer.pending, peer.asked_at), (&peer.pending_alerts, peer.asked_for_alerts_at)];
+                let asked_at = asked_at.into_iter().find_map(|(pending, at)| is_for(pending).then_some(at));
+                if asked_at.is_none() && message.age > message.least_age + PATIENCE {
                     return Ok(None);
                 }
-                let packed_at = now.minus(message.age).max(if is_awaited { peer.asked_at } else { Moment(0) });
+                let packed_at = now.minus(message.age).max(asked_at.unwrap_or_default());
                 let (mut facts, unsure_before) = unpack(&answer.facts, packed_at, now)?;
-                let is_for_alerts = peer.pending.as_ref().is_some_and(|pending| pending.is_for_alerts);
+                let is_for_alerts = is_for(&peer.pending_alerts);
                 if let Some(way) = peer.way {
-                    self.budgets
-                        .of(way, is_for_alerts)
-                        .spend(way.price(message.body.len() + CARRIAGE_BYTES, is_for_alerts), now);
+                    self.budgets.of(way, is_for_alerts).pay(
+                        way,
+                        message.body.len() + CARRIAGE_BYTES,
+                        is_for_alerts,
+                        now,
+                    );
                 }
                 self.awaited.take_if(|(awaited, _)| *awaited == post);
                 let Some(claims) = peer.follow(answer, &mut facts) else { return Ok(None) };
@@ -357,9 +396,20 @@ impl Exchange {
 }
 
 impl Peer {
+    fn ask_afresh(&mut self) {
+        (self.has_news, self.pending, self.pending_alerts) = (true, None, None);
+    }
+
+    fn fall_back_on_alerts(&mut self, now: Moment) {
+        self.do_files_fail = true;
+        self.has_news |= now.since(self.asked_for_alerts_at) >= SAME_POST_AFTER;
+    }
+
     /// Returns `None` for an answer that belongs to no session, and otherwise as [`Pass::follow`] does.
     fn follow(&mut self, answer: Answer, facts: &mut Vec<Fact>) -> Option<Vec<(Writer, u64)>> {
-        if let Some(pending) = self.pending.take_if(|pending| pending.serial == answer.serial) {
+        let is_answered = |pending: &mut Pending| pending.serial == answer.serial;
+        let whole = self.pending.take_if(is_answered).inspect(|_| self.do_files_fail = false);
+        if let Some(pending) = whole.or_else(|| self.pending_alerts.take_if(is_answered)) {
             self.session.told.extend(pending.claims);
             self.misses = 0;
         }
@@ -429,7 +479,8 @@ fn lifetime(way: Option<Way>, bytes: usize) -> Duration {
 }
 
 /// As a file, it yields the air to tasks, alerts and readings. It needs no second disk, since it can be asked for again.
-fn submission(to: NodeId, packet: &Packet, way: Option<Way>) -> PortSubmission {
+fn submission(to: NodeId, packet: &Packet, class: Class, way: Option<Way>) -> PortSubmission {
     let body = packet.to_bytes();
-    PortSubmission { to, class: Class::Bulk, lifetime: lifetime(way, body.len()), is_mirrored: false, body }
+    let class = if body.len() <= PIECE_BYTES { class } else { Class::Bulk };
+    PortSubmission { to, class, lifetime: lifetime(way, body.len()), is_mirrored: false, body }
 }

@@ -14,6 +14,10 @@ const TRUNK_SHARE: f64 = 0.25;
 const SENSORS_SHARE: f64 = 0.1;
 /// The status does not say what a duty cycle is, and none that is supported is less.
 const LEAST_DUTY_CYCLE: f64 = 0.01;
+/// The part of that cycle that all posts together may ask for alerts.
+const ALERTS_SHARE_OF_A_CYCLE: f64 = 0.5;
+/// However long that takes under a duty cycle, a post can save up for a few alerts.
+const SAVED_FOR_ALERTS_BYTES: usize = 2000;
 /// A slower radio is taken for the sensors', though none may have been met on it.
 const SLOWEST_TRUNK_BPS: u64 = 256_000;
 /// Any way over sensors' radios is further than any way without.
@@ -36,6 +40,7 @@ pub struct Way {
     pub is_last_resort: bool,
     airtime_s_a_byte: f64,
     share: f64,
+    has_duty_cycle: bool,
 }
 
 impl Way {
@@ -62,7 +67,10 @@ impl Way {
         self.airtime(bytes).div_f64(self.share)
     }
 
-    pub fn price(self, bytes: usize, is_for_alerts: bool) -> Duration {
+    fn price(self, bytes: usize, is_for_alerts: bool) -> Duration {
+        if is_for_alerts && self.has_duty_cycle {
+            return self.price_in_air(bytes).mul_f64(SENSORS_SHARE / ALERTS_SHARE_OF_A_CYCLE);
+        }
         let paid_s = if self.is_last_resort && !is_for_alerts { bytes as f64 / METERED_BYTES_A_SECOND } else { 0.0 };
         self.price_in_air(bytes).max(Duration::from_secs_f64(paid_s))
     }
@@ -91,10 +99,11 @@ impl Survey {
             let airtime_s_a_byte = route.airtime_ms % PENALTY_MS / 1e6;
             let is_narrow =
                 is_last_resort || first.is_some() || (route.via != route.post && narrow.values().any(may_hide));
-            let duty = if first.is_some_and(|radio| radio.airtime_left_s.is_some()) { LEAST_DUTY_CYCLE } else { 1.0 };
+            let has_duty_cycle = first.is_some_and(|radio| radio.airtime_left_s.is_some());
+            let duty = if has_duty_cycle { LEAST_DUTY_CYCLE } else { 1.0 };
             let share =
                 if is_narrow { duty * SENSORS_SHARE / (status.post_routes.len() + 1) as f64 } else { TRUNK_SHARE };
-            Some((route.post, Way { is_narrow, is_last_resort, airtime_s_a_byte, share }))
+            Some((route.post, Way { is_narrow, is_last_resort, airtime_s_a_byte, share, has_duty_cycle }))
         };
         status.post_routes.iter().filter_map(way).collect()
     }
@@ -111,5 +120,11 @@ impl Budget {
 
     pub fn spend(&mut self, price: Duration, now: Moment) {
         self.0 = self.0.max(now.minus(SAVED_FOR)).plus(price);
+    }
+
+    pub fn pay(&mut self, way: Way, bytes: usize, is_for_alerts: bool, now: Moment) {
+        let saved_bytes = if is_for_alerts && way.has_duty_cycle { SAVED_FOR_ALERTS_BYTES } else { 0 };
+        let saved_for = way.price(saved_bytes, is_for_alerts).max(SAVED_FOR);
+        self.0 = self.0.max(now.minus(saved_for)).plus(way.price(bytes, is_for_alerts));
     }
 }
