@@ -159,6 +159,9 @@ pub enum Request {
     Probe(NodeId),
     /// Replies `Health`, with what has reached this post outside readings since the last such request.
     TakeHealth,
+    /// Replies `Glimpses` with the readings and alerts that have been refused for want of room since the last such request.
+    /// They are not delivered, and will come again. The node looks at them only while this is asked every few seconds.
+    TakeGlimpses,
     /// Replies `Revoked`.
     ListRevoked,
     /// Replies `Announced`.
@@ -223,6 +226,7 @@ pub enum Reply {
     /// Each with its role and the generation of its keys.
     Announced(Vec<(NodeId, Role, u16)>),
     /// The youngest first.
+    Glimpses(Vec<Delivery>),
     HeardAlerts(Vec<HeardAlert>),
     Status(Box<Status>),
     Done,

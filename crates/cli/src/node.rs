@@ -35,7 +35,8 @@ impl AllSettings {
 
     /// Returns true if the node has to begin again, because its post's folder has come.
     async fn serve(self) -> Result<bool> {
-        let post_bytes = self.post.as_ref().map_or(0, |_| embermesh_post::memory::share_bytes());
+        let post_bytes =
+            |keys: &_| self.post.as_ref().map_or(0, |_| embermesh_post::shares::Shares::of(keys).post_bytes());
         let mut daemon = Daemon::open_beside(self.settings, post_bytes)?;
         embermesh_post::heard::serve(&mut daemon);
         let mut folder_comes = None;

@@ -70,11 +70,11 @@ impl Daemon {
 
     /// Recovers the store and binds every socket. Call it within the [runtime](Self::runtime).
     pub fn open(settings: Settings) -> Result<Self> {
-        Self::open_beside(settings, 0)
+        Self::open_beside(settings, |_| 0)
     }
 
     /// The same for a node that must leave some of the [memory](crate::memory_budget_bytes) to its services.
-    pub fn open_beside(settings: Settings, services_bytes: u64) -> Result<Self> {
+    pub fn open_beside(settings: Settings, services_bytes: impl FnOnce(&Credentials) -> u64) -> Result<Self> {
         let stop_signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let credentials = Self::check(&settings)?;
         let clock = Clock::default();
@@ -85,7 +85,7 @@ impl Daemon {
         }
         // First, since its lock is what keeps a second process away from the first one's sockets.
         let (mut data, mut disk) = (DataFolder::new(&settings, &credentials)?, Fault::new("disk"));
-        data.leave_memory(services_bytes);
+        data.leave_memory(services_bytes(&credentials));
         let node = match data.open_node(clock.now()) {
             Err(failure) if !may_pass(&failure) => return Err(failure),
             opened => disk.note(opened),

@@ -23,6 +23,7 @@ pub mod picture;
 mod post;
 mod settings;
 pub mod share;
+pub mod shares;
 pub mod shelf;
 mod troubles;
 mod watch;

@@ -24,6 +24,7 @@ use crate::cupboard::Cupboard;
 use crate::follow::{Progress, follow};
 use crate::picture::alarms::Outlet;
 use crate::picture::{Log, Picture};
+use crate::shares::Shares;
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
 use crate::{Settings, Watcher, cot, heard, http, mqtt, settings, share, watch};
@@ -53,6 +54,7 @@ pub struct Post {
     pub(crate) progress: Sender<Progress>,
     pub(crate) alerts_progress: Sender<Progress>,
     pub(crate) clock: Clock,
+    pub(crate) memory: Shares,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
@@ -79,7 +81,8 @@ impl Post {
         };
         let (shelf, mut picture, clock, began_empty) =
             open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
-        picture.fit_in(crate::memory::share_bytes());
+        let memory = Shares::of(daemon.credentials());
+        picture.fit_in(memory.tables_bytes);
         let outlets =
             [settings.mqtt.as_ref().map(|_| Outlet::Mqtt), settings.webhook.as_ref().map(|_| Outlet::Webhook)];
         let remind_after = settings.remind_after_s.map_or(DEFAULT_REMIND_AFTER, |after| after.0);
@@ -104,6 +107,7 @@ impl Post {
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
             archive: Archive::new(&folder, settings.history_bytes.unwrap_or(archive::DEFAULT_CAP_BYTES)),
             clock,
+            memory,
             progress: Sender::default(),
             alerts_progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
@@ -121,6 +125,7 @@ impl Post {
             daemon.spawn(heard::follow(post.clone()));
         }
         daemon.spawn(crate::follow::readings::judge_arrears(post.clone()));
+        daemon.spawn(crate::follow::readings::hear_glimpses(post.clone()));
         daemon.spawn(archive::remember(post.clone()));
         if is_a_post {
             daemon.spawn(share::service::run(post.clone()));

@@ -17,7 +17,7 @@ use crate::clock::Moment;
 use crate::orders::Desk;
 use crate::picture::history::SAMPLE_EVERY;
 use crate::picture::{Excerpt, Picture};
-use crate::{Post, follow};
+use crate::{Post, archive};
 
 /// Tasks are traced this many at a time, so that the radios get their turn.
 const TRACES_AT_ONCE: usize = 64;
@@ -69,7 +69,7 @@ impl Observer for Watcher {
             }
             _ => None,
         };
-        follow::until_kept(&self.post, position?)
+        archive::until_written(&self.post, position?)
     }
 
     /// Nothing in the node's logs would bring back a task's words after a crash, so they reach the disk before it does.
@@ -101,7 +101,7 @@ impl Observer for Watcher {
     }
 
     fn faults(&self) -> Vec<FaultStatus> {
-        self.post.troubles.all()
+        self.post.troubles.all().into_iter().chain(self.post.memory.fault()).collect()
     }
 }
 

@@ -16,6 +16,8 @@ use embermesh_workload::Workload;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::ports::with_stores;
+
 const DAY: Duration = Duration::from_secs(86_400);
 const POWER_CUT: [Action; 3] = [Action::Kill, Action::LoseUnsynced, Action::Start];
 const WIPE: [Action; 3] = [Action::Kill, Action::Erase, Action::Start];
@@ -405,4 +407,48 @@ fn a_workload_keeps_any_post_through_its_folder_and_refuses_it_beside_best_post_
     assert!(load(2, "any_post").unwrap_err().contains("a post cannot send to any_post"));
     load(3, "any_post").unwrap().save(&folder.path().join("plan")).unwrap();
     assert!(Workload::load(&folder.path().join("plan")).unwrap().is_for_any_post);
+}
+
+/// Fills a post that has no application, from the last of a line of nodes. Returns whether it glimpses a live reading.
+fn glimpses_a_live_reading(store_bytes: &[u64]) -> bool {
+    let roles = std::iter::once(Post).chain(std::iter::repeat(Sensor));
+    let (mut mesh, source) =
+        (with_stores(&Vec::from_iter(roles.zip(store_bytes.iter().copied()))), store_bytes.len() as u32);
+    mesh.act(1, [Action::StopApplication]);
+    (1..source).for_each(|node| mesh.connect(node, node + 1));
+    let hot = vec![9; 300];
+    let (mut sent, mut glimpsed) = (Vec::new(), Vec::new());
+    for second in 0..110 {
+        match second {
+            0..40 => {
+                sent.extend((0..30).filter_map(|_| mesh.send(source, 1, Class::Reading, &[7; 300], 86_400.0).ok()))
+            }
+            80 => sent.push(mesh.send(source, 1, Class::Reading, &hot, 86_400.0).unwrap()),
+            _ => {}
+        }
+        mesh.run_for(1.0);
+        let Reply::Glimpses(some) = mesh.call(1, Request::TakeGlimpses) else { panic!() };
+        glimpsed.extend(some);
+    }
+    let ids = std::collections::BTreeSet::from_iter(glimpsed.iter().map(|it| it.id));
+    assert_eq!(ids.len(), glimpsed.len(), "each crosses the air for that only once");
+
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(300.0);
+    let mut delivered = mesh.delivered(1);
+    delivered.sort();
+    assert_eq!(delivered, sent);
+    glimpsed.iter().any(|it| Some(&it.id) == sent.last() && it.body.as_ref() == Some(&hot))
+}
+
+#[test]
+fn a_full_post_glimpses_a_live_reading_and_delivers_it_once_it_has_room() {
+    assert!(glimpses_a_live_reading(&[200_000, 4_000_000]));
+    assert!(glimpses_a_live_reading(&[200_000, 4_000_000, 4_000_000]));
+}
+
+#[test]
+#[should_panic(expected = "it waits behind the relay")]
+fn a_full_post_glimpses_a_live_reading_through_a_relay_that_is_full_too() {
+    assert!(glimpses_a_live_reading(&[200_000, 200_000, 4_000_000]), "it waits behind the relay");
 }

@@ -84,6 +84,14 @@ impl Ends for Parts {
         self.destination(common).check_arrival(id, piece, age)
     }
 
+    fn wanted_for_a_glimpse(&mut self, common: &mut Common, id: FlowId, refused: &Ranges) -> Ranges {
+        self.destination(common).wanted_for_a_glimpse(id, refused)
+    }
+
+    fn glimpse(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) {
+        self.destination(common).glimpse(id, piece, age);
+    }
+
     fn own_notice(&mut self, common: &mut Common, id: FlowId) -> Option<SharedNotice> {
         self.destination(common).own_notice(id)
     }

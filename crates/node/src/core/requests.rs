@@ -126,6 +126,7 @@ impl Core {
             }
             Request::StayAwake(_) | Request::Probe(_) => at_once(Reply::Done),
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
+            Request::TakeGlimpses => at_once(Reply::Glimpses(self.destination().take_glimpses())),
             Request::ListRevoked => at_once(Reply::Revoked(self.common.keyring.revocations())),
             Request::ListHeardAlerts { within } => at_once(Reply::HeardAlerts(self.common.heard_alerts.list(
                 within,

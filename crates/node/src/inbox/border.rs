@@ -4,18 +4,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_api::{Delivery, Read, Reader, Refusal, RequestId, Watch};
-use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Role, Seq};
-use embermesh_clock::Stamp;
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role, Seq};
+use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{NoRoom, Permit};
 use embermesh_wire::control::CallOff;
+use embermesh_wire::piece::Piece;
 use embermesh_wire::{SharedNotice, Tally};
 
 use super::Inbox;
 use super::books::ledger::Announcement;
 use super::books::ports::Ports;
 use super::clerk::Clerk;
-use super::desk::Desk;
 use super::desk::bodies::About;
+use super::desk::{Desk, glimpse};
 use super::leftovers;
 use super::standstill::Standstill;
 use super::stranded::Strays;
@@ -133,6 +134,19 @@ impl<'a> Destination<'a> {
 
     pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch, shown: Shown) -> Result<(), Refusal> {
         self.desk.watch_inbox(&mut self.clerk, request, watch, shown)
+    }
+
+    pub fn wanted_for_a_glimpse(&self, id: FlowId, pieces: &Ranges) -> Ranges {
+        self.clerk.books.glimpses.wanted(id, pieces, self.clerk.io.now())
+    }
+
+    pub fn glimpse(&mut self, id: FlowId, piece: &Piece, age: Age) {
+        let message = glimpse::message_in(&mut self.clerk, id, piece, age);
+        self.clerk.books.glimpses.add(id, piece.seq, message, self.clerk.io.now());
+    }
+
+    pub fn take_glimpses(&mut self) -> Vec<Delivery> {
+        self.clerk.books.glimpses.take(self.desk.delivered[Class::Reading as usize], self.clerk.io.now())
     }
 
     pub fn show_inbox(&mut self) {

@@ -47,6 +47,10 @@ pub trait Ends {
     fn last_turned_away_in_doubt(&self, common: &Common, id: FlowId) -> Option<Seq>;
     /// Whether this destination takes a piece: its seal is good, and its message has room.
     fn check_arrival(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age) -> Result<(), Unwelcome>;
+    /// Those of the pieces that this node has no room for at which it wants a look.
+    fn wanted_for_a_glimpse(&mut self, common: &mut Common, id: FlowId, refused: &Ranges) -> Ranges;
+    /// A piece has come that this node has no room for.
+    fn glimpse(&mut self, common: &mut Common, id: FlowId, piece: &Piece, age: Age);
     /// This destination's signed notice of a flow.
     fn own_notice(&mut self, common: &mut Common, id: FlowId) -> Option<SharedNotice>;
     /// A notice that this destination once signed has come back, perhaps from before a lost disk. Or another post has signed it.

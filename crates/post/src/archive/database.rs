@@ -9,6 +9,7 @@ mod series;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use embermesh_api::Vantage;
@@ -134,9 +135,12 @@ impl Database {
         Ok(())
     }
 
-    /// No reader may be open.
+    /// It waits for no reader, since a backup may read for minutes. The log then grows until that has ended.
     pub fn empty_log(&self) -> Result<()> {
-        self.one::<i64>("PRAGMA wal_checkpoint(TRUNCATE)", []).map(drop)
+        let patience_ms = self.one::<u32>("PRAGMA busy_timeout", [])?.unwrap_or(0);
+        self.connection.busy_timeout(Duration::ZERO)?;
+        self.one::<i64>("PRAGMA wal_checkpoint(TRUNCATE)", [])?;
+        Ok(self.connection.busy_timeout(Duration::from_millis(patience_ms.into()))?)
     }
 
     /// It sees the file as of one moment, and never holds up the writer.

@@ -1,7 +1,7 @@
 //! Brings readings from the inbox to the archive's file.
 //!
 //! A node that is short of room deletes what is acknowledged at once. So an acknowledgement waits until a reading is in the
-//! batch here, and until that is written if the node might not keep it. It does not wait while the file is failing or slow.
+//! batch here, and until that is written if the node might not keep it. It does not wait while the file is failing.
 
 use std::convert::Infallible;
 use std::mem;
@@ -13,11 +13,11 @@ use embermesh_bundle::Class;
 use tokio::sync::watch::Sender;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::database::{Database, speaks_of_damage};
-use super::{Batch, MOST_FIELDS};
+use super::{Archive, Batch, MOST_FIELDS};
 use crate::Post;
 use crate::follow::Progress;
 use crate::follow::readings::{contents_of, oldest};
@@ -36,8 +36,8 @@ const OVERHEAD_BYTES: u64 = 100;
 /// Readings that are written together share their pages.
 const WRITE_EVERY: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
-/// A write that takes longer does not hold up the application.
-const SLOW_WRITE: Duration = Duration::from_millis(500);
+/// A write that takes longer is shown as a fault.
+const SLOW_WRITE: Duration = Duration::from_secs(10);
 
 struct Queue {
     batch: Mutex<Batch>,
@@ -52,9 +52,9 @@ impl Batch {
 }
 
 /// A node keeps acknowledged messages in a twentieth of its store, until it is three quarters full, and up to a fortieth of
-/// its memory, which is no less than the post's. This leaves a margin.
+/// its memory. This leaves a margin.
 fn is_kept_by_the_node(post: &Post, bytes: u64) -> bool {
-    bytes < crate::memory::share_bytes() / 200
+    bytes < post.memory.node_bytes / 200
         && post.with(|picture, _| {
             let status = picture.history.latest.as_ref();
             status.is_some_and(|it| {
@@ -65,9 +65,11 @@ fn is_kept_by_the_node(post: &Post, bytes: u64) -> bool {
 
 pub(crate) async fn remember(post: Post) -> Result<()> {
     loop {
-        if !post.troubles.has(Part::Folder) {
+        if post.troubles.has(Part::Folder) {
+            post.archive.give_up();
+        } else {
             let Err(failure) = follow(&post).await;
-            post.archive.progress.send_replace(Progress::Refused);
+            post.archive.give_up();
             post.troubles.begin(Part::History, format!("{}: {failure:#}", post.archive.path.display()));
             if speaks_of_damage(&failure) {
                 let (archive, now) = (post.archive.clone(), post.now());
@@ -81,13 +83,23 @@ pub(crate) async fn remember(post: Post) -> Result<()> {
 async fn follow(post: &Post) -> Result<Infallible> {
     let (archive, now) = (post.archive.clone(), post.now());
     let last: Vec<_> = post.with(|picture, _| picture.nodes.all().filter_map(|known| known.reading.cloned()).collect());
-    let (database, vantage) = spawn_blocking(move || archive.open(&last, now)).await??;
+    let (database, vantage) = on_disk(post, move || archive.open(&last, now)).await?;
+    post.archive.at_work_from.send_replace(Some(vantage.map_or(0, |saved| saved.index)));
     let batch = Mutex::new(Batch { vantage, ..Batch::default() });
     let queue = Queue { batch, is_full: Notify::new(), written: Sender::new(vantage) };
     tokio::select! {
         failure = watch(post, vantage.unwrap_or(oldest()), &queue) => failure,
         failure = write(post, database, vantage, &queue) => failure,
     }
+}
+
+async fn on_disk<T: Send + 'static>(post: &Post, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    let mut work = spawn_blocking(work);
+    if let Ok(done) = timeout(SLOW_WRITE, &mut work).await {
+        return done?;
+    }
+    post.troubles.begin(Part::History, "its disk is very slow, and the application's readings may be waiting for it");
+    work.await?
 }
 
 async fn write(
@@ -102,7 +114,7 @@ async fn write(
         (due.hearsay, due.vantage) = (post.with(|picture, _| picture.hearsay.take()), due.vantage.or(saved));
         if mem::replace(&mut saved, due.vantage) != due.vantage || !due.hearsay.is_empty() {
             let (archive, now) = (post.archive.clone(), post.now());
-            database = spawn_blocking(move || archive.write(database, due, now)).await??;
+            database = on_disk(post, move || archive.write(database, due, now)).await?;
         }
         written.send_replace(saved);
         post.troubles.end(Part::History);
@@ -120,23 +132,26 @@ async fn write(
 }
 
 async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }: &Queue) -> Result<Infallible> {
-    let (progress, mut wait) = (&post.archive.progress, Duration::ZERO);
+    let (Archive { progress, at_work_from, .. }, mut wait) = (&post.archive, Duration::ZERO);
     loop {
-        let began = Instant::now();
-        // To date old entries would stop the clock from counting its time off. The first news ends that wait.
-        while post.clock.is_open() || batch.lock().await.is_full() {
-            if began.elapsed() > SLOW_WRITE {
-                progress.send_replace(Progress::Refused);
-            }
+        // To date old entries would stop the clock from counting its time off. The first news ends that wait, and so does an
+        // acknowledgement that waits for them.
+        while (post.clock.is_open() && at_work_from.receiver_count() == 0) || batch.lock().await.is_full() {
             sleep(LOOK_AGAIN_AFTER).await;
         }
-        let watch = Watch { from: Some(from), max_entries: PAGE_ITEMS, wait: mem::replace(&mut wait, WRITE_EVERY) };
-        let Ok(Reply::InboxView(view)) = post.node.call(Request::WatchInbox(watch)).await else {
-            progress.send_replace(Progress::Refused);
-            sleep(mem::take(&mut wait)).await;
-            continue;
+        let watch = Watch { from: Some(from), max_entries: PAGE_ITEMS, wait: mem::take(&mut wait) };
+        let view = match post.node.call(Request::WatchInbox(watch)).await {
+            Ok(Reply::InboxView(view)) => view,
+            failure => {
+                // A node that is unavailable comes back as a new start, with its backlog.
+                progress.send_replace(Progress::Refused);
+                at_work_from.send_replace(failure.is_err().then_some(0));
+                sleep(WRITE_EVERY).await;
+                continue;
+            }
         };
         let (now, is_long) = (post.now(), view.items.len() >= LONG_PAGE);
+        at_work_from.send_replace(Some(if view.has_lost_track { 0 } else { from.index }));
         if view.missed > 0 {
             warn!("the node gave up {} messages before the post's history had seen them", view.missed);
         }
@@ -162,13 +177,15 @@ async fn watch(post: &Post, mut from: Vantage, Queue { batch, is_full, written }
         drop(batch);
         if bytes > 0 && !is_kept_by_the_node(post, bytes + readings * OVERHEAD_BYTES) {
             is_full.notify_one();
-            _ = timeout(SLOW_WRITE, written.subscribe().wait_for(|&up_to| up_to == Some(from))).await;
+            drop(written.subscribe().wait_for(|&up_to| up_to == Some(from)).await);
         } else if must_write {
             is_full.notify_one();
         }
-        let has_caught_up = matches!(*progress.borrow(), Progress::Reached(_));
-        if has_caught_up || !is_long {
-            progress.send_replace(Progress::Reached(from));
+        let is_at_the_end = !is_long && !must_write;
+        at_work_from.send_replace((!is_at_the_end).then_some(from.index));
+        progress.send_replace(Progress::Reached(from));
+        if is_at_the_end {
+            wait = WRITE_EVERY;
         }
     }
 }

@@ -1,11 +1,13 @@
 //! A post's memory of the numbers in its readings, for a season.
 //!
-//! It watches the inbox by itself, and saves its vantage with what it has seen. So a slow disk here holds up nothing else,
+//! It watches the inbox by itself, and saves its vantage with what it has seen. So a slow disk here holds up no rule or alert,
 //! and after a crash it goes on from where its file ends.
 
 pub mod database;
 pub mod figures;
+mod hold;
 mod intake;
+mod latest;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -21,7 +23,9 @@ use tokio::sync::watch::Sender;
 use tracing::error;
 
 use self::database::{Database, Part, Question, Reading};
+pub(crate) use self::hold::until_written;
 pub(crate) use self::intake::remember;
+pub use self::latest::LastValues;
 use crate::clock::Moment;
 use crate::follow::Progress;
 use crate::picture::fields::{Fields, fields_in};
@@ -43,8 +47,7 @@ const LEFT_FREE_BYTES: u64 = 1 << 30;
 /// It may have this much on any disk.
 const LEAST_BYTES: u64 = 16 << 20;
 
-/// Each node's fields, each with its last value, and the reading and moment of that.
-pub type Latest = BTreeMap<NodeId, BTreeMap<String, (Option<Taken>, Moment, f64)>>;
+pub type Latest = BTreeMap<NodeId, LastValues>;
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -54,6 +57,8 @@ pub struct Archive {
     latest: Arc<Mutex<Latest>>,
     readers: Arc<RwLock<()>>,
     pub(crate) progress: Sender<Progress>,
+    /// The index in the inbox from which it has yet to keep entries. Absent while it is at the end, or failing.
+    at_work_from: Sender<Option<u64>>,
 }
 
 /// What waits to be written. Its fields are read on the writer's thread.
@@ -74,7 +79,13 @@ impl Archive {
             latest: Arc::default(),
             readers: Arc::new(RwLock::with_max_readers((), MOST_READERS)),
             progress: Sender::new(Progress::Refused),
+            at_work_from: Sender::new(Some(0)),
         }
+    }
+
+    fn give_up(&self) {
+        self.progress.send_replace(Progress::Refused);
+        self.at_work_from.send_replace(None);
     }
 
     pub(crate) fn with_latest<T>(&self, work: impl FnOnce(&mut Latest) -> T) -> T {
@@ -105,7 +116,7 @@ impl Archive {
         last.iter().for_each(|heard| _ = self.note_latest(heard.taken(), heard.body.fields()));
         // Damage in that hour must not stop the writing.
         for (node, name, at, value) in database.last_values(now.minus(RECALLED)).unwrap_or_default() {
-            self.with_latest(|latest| _ = latest.entry(node).or_default().entry(name).or_insert((None, at, value)));
+            self.with_latest(|latest| latest.entry(node).or_default().recall(name, at, value));
         }
         Ok((database, vantage))
     }
@@ -134,22 +145,7 @@ impl Archive {
 
     /// Returns the fields, without those that are more than one node may have.
     fn note_latest(&self, taken: Taken, mut fields: Fields) -> Fields {
-        fields.truncate(MOST_FIELDS);
-        self.with_latest(|latest| {
-            let known = latest.entry(taken.id.flow.source).or_default();
-            fields.retain(|(name, value)| {
-                let has_room = known.len() < 2 * MOST_FIELDS;
-                match known.get_mut(name) {
-                    Some(last) if last.0.map_or(taken.at > last.1, |old| taken.is_after(old)) => {
-                        *last = (Some(taken), taken.at, *value)
-                    }
-                    Some(_) => {}
-                    None if has_room => _ = known.insert(name.clone(), (Some(taken), taken.at, *value)),
-                    None => return false,
-                }
-                true
-            });
-        });
+        self.with_latest(|latest| latest.entry(taken.id.flow.source).or_default().note(taken, &mut fields));
         fields
     }
 
@@ -179,9 +175,9 @@ mod tests {
             let id = format!("2-1-reading-00c0ffee1234-{seq}").parse().unwrap();
             archive.note_latest(Taken::on_sending(id, Moment(at)), vec![("t".into(), seq.into())]);
         }
-        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)]["t"].2), 2.0);
+        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)].get("t").unwrap().value), 2.0);
         let id = "2-1-reading-00c0ffee1234-3".parse().unwrap();
         archive.note_latest(Taken { id, at: Moment(3000), prior_age_s: Some(2) }, vec![("t".into(), 3.0)]);
-        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)]["t"].2), 2.0, "it was dated back");
+        assert_eq!(archive.with_latest(|latest| latest[&NodeId(2)].get("t").unwrap().value), 2.0, "it was dated back");
     }
 }

@@ -16,6 +16,8 @@ use crate::picture::files::Image;
 use crate::picture::nodes::Heard;
 use crate::picture::rules::Evidence;
 
+const GLIMPSES_GATHER_FOR: Duration = Duration::from_millis(100);
+
 /// A vantage that is of no start has the node show all that it still has.
 pub fn oldest() -> Vantage {
     Vantage { epoch: Epoch::new(0), index: u64::MAX, doubts: 0 }
@@ -29,6 +31,20 @@ pub async fn contents_of(post: &Post, reading: &Delivery) -> Result<Contents> {
     let is_no_picture = |body: &[u8]| Image::media_type_of(body).is_none();
     let (body, len) = (fetch(post, reading, |it| it.len() < MOST_READ_BYTES && is_no_picture(it)).await, reading.len);
     Ok(if is_no_picture(&body) { spawn_blocking(move || Contents::of(&body, len)).await? } else { Contents::default() })
+}
+
+/// A full store keeps no reading from the rules, and no alert from the pagers.
+pub async fn hear_glimpses(post: Post) -> Result<()> {
+    loop {
+        match post.node.call(Request::TakeGlimpses).await {
+            Ok(Reply::Glimpses(all)) if !all.is_empty() => {
+                post.clock.fix();
+                post.with(|picture, now| all.iter().for_each(|message| picture.hear(message, false, now)));
+                sleep(GLIMPSES_GATHER_FOR).await;
+            }
+            _ => sleep(RETRY_AFTER).await,
+        }
+    }
 }
 
 pub async fn judge_arrears(post: Post) -> Result<()> {

@@ -142,8 +142,8 @@ impl Feature<NodeProperties> {
         let gauges = health.iter().flat_map(|it| &it.gauges).map(|(name, &it)| (format!("gauge_{name}"), widened(it)));
         let mut numbers: BTreeMap<_, _> = gauges.collect();
         post.archive.with_latest(|latest| {
-            let fields = latest.get(&node).into_iter().flatten();
-            numbers.extend(fields.map(|(name, &(.., value))| (format!("field_{name}"), value)));
+            let fields = latest.get(&node).into_iter().flat_map(|fields| fields.all());
+            numbers.extend(fields.map(|last| (format!("field_{}", last.name), last.value)));
         });
         let properties = NodeProperties {
             state: liveness(&known, post, now),

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Post;
+use crate::archive::LastValues;
 use crate::archive::database::{Point, Question};
 use crate::clock::{Moment, rfc3339};
 use crate::orders::unknown;
@@ -83,9 +84,9 @@ pub struct PointView {
 #[utoipa::path(get, path = "/v1/post/fields", operation_id = "fields", responses((status = 200, body = FieldList), Failure))]
 pub(crate) async fn fields(State(post): State<Post>) -> Json<FieldList> {
     post.archive.with_latest(|latest| {
-        let mut counts: BTreeMap<&String, usize> = BTreeMap::new();
-        latest.values().flat_map(BTreeMap::keys).for_each(|name| *counts.entry(name).or_default() += 1);
-        Json(FieldList { fields: counts.into_iter().map(|(name, count)| (name.clone(), count)).collect() })
+        let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
+        latest.values().flat_map(LastValues::names).for_each(|name| *counts.entry(name).or_default() += 1);
+        Json(FieldList { fields: counts.into_iter().map(|(name, count)| (name.into(), count)).collect() })
     })
 }
 
@@ -96,11 +97,10 @@ pub(crate) async fn fields(State(post): State<Post>) -> Json<FieldList> {
 )]
 pub(crate) async fn values(State(post): State<Post>, Path(name): Path<String>) -> Json<FieldValues> {
     let now = post.now();
-    let value = |node, &(_, at, value)| FieldValue { node, value, s_ago: now.seconds_since(at) };
-    let latest: Vec<_> = post
-        .archive
-        .with_latest(|latest| latest.iter().filter_map(|(&node, it)| Some((node, *it.get(&name)?))).collect());
-    Json(FieldValues { nodes: latest.iter().map(|(node, last)| value(*node, last)).collect() })
+    let value = |(&node, fields): (&NodeId, &LastValues)| {
+        fields.get(&name).map(|last| FieldValue { node, value: last.value, s_ago: now.seconds_since(last.at) })
+    };
+    Json(FieldValues { nodes: post.archive.with_latest(|latest| latest.iter().filter_map(value).collect()) })
 }
 
 /// The past of one node's fields

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Post;
+use crate::archive::LastValues;
 use crate::orders::unknown;
 use crate::picture::Picture;
 use crate::picture::rules::{MOST_RULES, Rule, Threshold, Unread};
@@ -28,15 +29,14 @@ pub struct RuleList {
 
 fn warning(post: &Post, rule: &Threshold) -> Option<String> {
     post.archive.with_latest(|latest| {
-        let has =
-            |fields: &BTreeMap<String, _>, field: &str| fields.keys().any(|name| name.eq_ignore_ascii_case(field));
+        let has = |fields: &LastValues, field: &str| fields.names().any(|name| name.eq_ignore_ascii_case(field));
         if latest.values().any(|fields| rule.fields().all(|field| has(fields, field))) {
             return None;
         }
         let Some(unknown) = rule.fields().find(|field| !latest.values().any(|fields| has(fields, field))) else {
             return Some("no one sensor has sent all of its fields".into());
         };
-        let known = BTreeSet::from_iter(latest.values().flat_map(BTreeMap::keys).map(String::as_str));
+        let known = BTreeSet::from_iter(latest.values().flat_map(LastValues::names));
         let known = Vec::from_iter(known.into_iter().take(MOST_NAMES_SHOWN)).join(", ");
         let others = if known.is_empty() { known } else { format!("; readings have {known}") };
         Some(format!("no sensor has sent a number for {unknown}{others}"))

@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod arrivals;
 pub mod entry;
 pub mod fresh;
+pub mod glimpses;
 pub mod handed_files;
 pub mod issuers;
 pub mod ledger;
@@ -32,6 +33,7 @@ use crate::notes::FORMAT_VERSION;
 use ahead::Ahead;
 use entry::EntryRange;
 use fresh::FreshFiles;
+use glimpses::Glimpses;
 use handed_files::HandedFiles;
 use issuers::Issuers;
 use ledgers::Ledgers;
@@ -78,6 +80,7 @@ pub struct Books {
     pub retained: Retained,
     pub doubts: Doubts,
     pub arrivals: Arrivals,
+    pub glimpses: Glimpses,
     pub fresh_files: FreshFiles,
     pub handed_files: HandedFiles,
 }
@@ -147,6 +150,7 @@ impl Books {
             retained,
             doubts,
             arrivals,
+            glimpses: Glimpses::default(),
             fresh_files: FreshFiles::default(),
             handed_files: HandedFiles::default(),
         }

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use embermesh_api::{Delivery, Health, MAX_INLINE_BYTES, Refusal};
 use embermesh_bundle::{FlowId, MessageId, PIECE_BYTES, Seq, Wire, pieces_in};
+use embermesh_clock::Age;
 use embermesh_keyring::plain_body;
 use embermesh_spread::Layout;
 use embermesh_trust::FlowKey;
 use embermesh_wire::object::Content;
+use embermesh_wire::piece::Piece;
 use embermesh_wire::{health_in, may_be_older, name_in, prior_age_in};
 
 use super::Desk;
@@ -71,54 +73,58 @@ impl Desk {
 
     /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
     pub fn read_pieces(&mut self, clerk: &mut Clerk, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
-        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None, 0, None, (Duration::ZERO, false)));
+        let (mut body, mut all) = (Vec::new(), (0, u8::MAX, None, 0, None, (Duration::ZERO, false)));
         for seq in pieces {
             let stored = clerk.io.vault.get_piece(clerk.piece_here(id, seq)?.record);
             let Some((stored, plain)) = stored.as_ref().and_then(|one| Some((one, plain_body(&one.piece)?))) else {
                 clerk.io.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
-            let (head, hops) = (&stored.piece.head, about.1.min(stored.piece.travel.hops));
-            about = (
-                head.plain_len(&plain),
-                hops,
-                health_in(head),
-                about.3.max(head.date_s()),
-                about.4.or_else(|| name_in(head)),
-                (prior_age_in(head), may_be_older(head)),
-            );
+            let (len, hops, health, date_s, name, prior_age) = about(&stored.piece, &plain);
+            all = (len, hops.min(all.1), health, date_s.max(all.3), all.4.or(name), prior_age);
             if body.is_empty() { body = plain.into_owned() } else { body.extend_from_slice(&plain) }
         }
-        Some((body, about))
+        Some((body, all))
     }
 
     pub fn delivery_of(&mut self, clerk: &mut Clerk, id: MessageId) -> Option<Delivery> {
         let first = clerk.piece_here(id.flow, id.seq)?;
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
-        let (body, (len, hops, health, date_s, name, (prior_age, may_be_older))) =
-            self.read_pieces(clerk, id.flow, pieces)?;
+        let (body, about) = self.read_pieces(clerk, id.flow, pieces)?;
         let (len, body) = match clerk.io.vault.objects.stub_in(first.record).map(|stub| stub.content) {
-            None => (len, is_inline.then_some(body)),
+            None => (about.0, is_inline.then_some(body)),
             Some(_) if clerk.io.is_holding(id) && clerk.awaits_its_object(&first) => return None,
             Some(content) if content.len > MAX_INLINE_BYTES => (content.len, None),
             Some(content) => (content.len, Some(self.read_object(clerk, id, content, 0..content.len)?)),
         };
         let (later_start, age) = (clerk.books.issuers.later_place(id.flow), clerk.io.clock.age(first.stamp));
-        let most_ms = if age.most <= MOST_CREDIBLE_AGE_MS { age.most } else { age.least.max(first.lifetime_ms.into()) };
-        Some(Delivery {
-            id,
-            len,
-            body,
-            hops,
-            age: prior_age + Duration::from_millis(most_ms),
-            lifetime: prior_age + Duration::from_millis(first.lifetime_ms.into()),
-            later_start,
-            source_date_s: (date_s > 0).then_some(date_s),
-            prior_age: Some(prior_age),
-            health,
-            name,
-            may_be_older,
-        })
+        Some(Delivery { len, body, later_start, ..delivery(id, about, age, first.lifetime_ms.into()) })
+    }
+}
+
+/// What a piece with this `plain` body says of its message.
+pub fn about(Piece { head, travel, .. }: &Piece, plain: &[u8]) -> About {
+    let prior_age = (prior_age_in(head), may_be_older(head));
+    (head.plain_len(plain), travel.hops, health_in(head), head.date_s(), name_in(head), prior_age)
+}
+
+/// It has no body yet.
+pub fn delivery(id: MessageId, about: About, age: Age, lifetime_ms: u64) -> Delivery {
+    let (len, hops, health, date_s, name, (prior_age, may_be_older)) = about;
+    let most_ms = if age.most <= MOST_CREDIBLE_AGE_MS { age.most } else { age.least.max(lifetime_ms) };
+    Delivery {
+        id,
+        len,
+        body: None,
+        hops,
+        age: prior_age + Duration::from_millis(most_ms),
+        lifetime: prior_age + Duration::from_millis(lifetime_ms),
+        later_start: None,
+        source_date_s: (date_s > 0).then_some(date_s),
+        prior_age: Some(prior_age),
+        health,
+        name,
+        may_be_older,
     }
 }

@@ -4,6 +4,7 @@ mod acknowledge;
 mod alerts;
 pub mod bodies;
 mod disclaim;
+pub mod glimpse;
 pub mod named;
 mod old_disk;
 mod serve;

@@ -133,6 +133,8 @@ impl Spells {
         let peak = values.map(|[value, more @ ..]| Peak { id, at, value, more });
         let index = self.bursts.partition_point(|burst| burst.first <= (at, id));
         let continues = self.bursts.get(index).is_some_and(|next| next.continues);
+        // Most lists stay short, and a post may have one for each node and rule.
+        self.bursts.reserve_exact(1);
         self.bursts.insert(index, Burst { first: (at, id), last: (at, id), continues, peak, alert, noted });
     }
 

@@ -1,0 +1,74 @@
+"""The history has every reading that the application has had, however slow its disk, and holds up no alert."""
+
+import contextlib
+import fcntl
+import signal
+import threading
+
+import pytest
+from rig import eventually
+
+from embermesh import Outgoing
+
+READINGS = 6000
+
+
+@contextlib.contextmanager
+def stalled(path):
+    """Whoever opens the file meanwhile has to wait, for up to the system's 45 s."""
+    former = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with open(path, "r+") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield
+    signal.signal(signal.SIGIO, former)
+
+
+@pytest.fixture
+def history_file(rig):
+    """Its post has a store that holds a part of the readings, and is stopped."""
+    path = rig.enrol().home(1) / "post" / "history" / "readings.sqlite"
+    rig.start(1, "storage_bytes = 300000\n[post]")
+    eventually(path.exists)
+    rig.kill(1)
+    return path
+
+
+def read_until(post, is_enough):
+    entries = []
+
+    def read():
+        position = None
+        while not is_enough(entries):
+            page = post.read_inbox(position, wait_s=1)
+            position = page.next
+            entries.extend(page.items)
+
+    threading.Thread(target=read, daemon=True).start()
+    return entries
+
+
+def send_readings(sensor):
+    for first in range(0, READINGS, 1000):
+        sensor.send_batch([Outgoing(1, f"n={n}") for n in range(first, first + 1000)])
+
+
+def test_readings_wait_for_a_slow_history_which_then_has_them_all(rig, history_file):
+    with stalled(history_file):
+        post = rig.restart(1)
+        send_readings(rig.start(2))
+        entries = read_until(post, lambda entries: len(entries) == READINGS)
+        eventually(lambda: len(entries) == READINGS or any(it["for_s"] > 5 for it in post.status()["faults"]))
+    eventually(lambda: len(entries) == READINGS)
+    eventually(lambda: sum(point["count"] for point in post.history(2, "n")) == READINGS)
+    eventually(lambda: not post.status()["faults"])
+
+
+def test_an_alert_reaches_the_application_while_the_history_is_stalled(rig, history_file):
+    with stalled(history_file):
+        post, sensor = rig.restart(1), rig.start(2)
+        sensor.send(Outgoing(1, "n=1"))
+        entries = read_until(post, lambda entries: len(entries) == 2)
+        eventually(lambda: entries)
+        alert = sensor.send(Outgoing(1, "fire", "alert"))
+        eventually(lambda: entries[-1].id == alert)
+        eventually(lambda: post.status()["faults"])
