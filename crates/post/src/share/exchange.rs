@@ -323,7 +323,9 @@ impl Exchange {
             Ok(Packet::Ask(ask)) => {
                 self.awaited = Some((message.to, again_at));
                 peer.pending_alerts.take_if(|pending| pending.serial == ask.serial);
-                peer.pending.take_if(|pending| pending.serial == ask.serial).map(|_| peer.fall_back_on_alerts(now));
+                if peer.pending.take_if(|pending| pending.serial == ask.serial).is_some() {
+                    peer.fall_back_on_alerts(now);
+                }
             }
             _ => {}
         }
