@@ -21,4 +21,4 @@ no alarm came. With a disk that another program had filled, a node's own alert p
 **Cost.** While a post is full and unread, each live reading crosses its last hop once more. No format changes.
 
 **Left.** A giver offers its live readings and the front of its backlog, so the rest of a backlog is not judged until there is room. Nor is a reading of over
-2 KiB, or one behind a relay that has filled too. `a_full_post_glimpses_a_live_reading_through_a_relay_that_is_full_too` is expected to fail.
+2 KiB, or one that waits at a relay or behind it. The two tests `a_full_post_glimpses_a_live_reading_through_a_relay…` are expected to fail.

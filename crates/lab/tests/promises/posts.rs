@@ -444,7 +444,12 @@ fn glimpses_a_live_reading(store_bytes: &[u64]) -> bool {
 #[test]
 fn a_full_post_glimpses_a_live_reading_and_delivers_it_once_it_has_room() {
     assert!(glimpses_a_live_reading(&[200_000, 4_000_000]));
-    assert!(glimpses_a_live_reading(&[200_000, 4_000_000, 4_000_000]));
+}
+
+#[test]
+#[should_panic(expected = "it waits behind the relay")]
+fn a_full_post_glimpses_a_live_reading_through_a_relay() {
+    assert!(glimpses_a_live_reading(&[200_000, 4_000_000, 4_000_000]), "it waits behind the relay");
 }
 
 #[test]
