@@ -13,6 +13,9 @@ posts, and with keys. Each table then forgot, jammed or aborted. One decayed not
 | Keys | Any ring can wrap. To doubt all keyed tasks once it has would stop an MQTT post for a month. | Batches in flash, which are searched when a task's turn comes. |
 | The RAM | Issuers' books take about ten times their encoding. | They stay encoded, and are decoded for each use. |
 
+The rules that a leaf had copied from the node are now in `wire::rules`: the order of starts, the horizon and four times. The rest of a node's order
+of tasks is bound up with its inbox, its records and its files, and a leaf still has its own, as it has for repeats and for the rate of alerts.
+
 Only the chosen options were built.
 
 **Migration.** The note of 0.7.0 is read into slots in a fixed order, and parts that have been written override it. It is replaced last, so the power may be cut anywhere.
@@ -21,7 +24,7 @@ Only the chosen options were built.
 
 | | 0.7.0 | now |
 | --- | --- | --- |
-| the program on a Cortex-M4 | 344 kB | 369 kB |
+| the program on a Cortex-M4 | 344 kB | 368 kB |
 | heap under QEMU, for 540 readings and alerts from 45 starts | over 40 KiB | 35 kB |
 | failures in 2,000 seeds from 20,000,500,000 | 3 | the same 3 |
 

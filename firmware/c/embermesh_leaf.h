@@ -105,6 +105,10 @@ bool embermesh_is_broken(const embermesh_leaf *leaf);
 void embermesh_kiss_receive(embermesh_leaf *leaf, uint64_t now_us, uint8_t byte);
 bool embermesh_kiss_transmit(embermesh_leaf *leaf, uint64_t now_us, void (*write)(void *context, uint8_t byte), void *context);
 
+/* The same for a radio chip that the firmware drives itself. A frame is one byte longer than its datagram. */
+void embermesh_lora_receive(embermesh_leaf *leaf, uint64_t now_us, uint8_t *frame, size_t len);
+size_t embermesh_lora_transmit(embermesh_leaf *leaf, uint64_t now_us, uint8_t *frame);
+
 #ifdef __cplusplus
 }
 #endif

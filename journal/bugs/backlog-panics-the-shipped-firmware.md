@@ -10,4 +10,4 @@
 
 **Test.** `tests/firmware/test_leaf.py` drains a full store under QEMU. The script of this name.
 
-**Cost.** The bound is 64 KiB of heap and 20 KiB of stack, where the manual had said to allow 64 kB in all. A leaf's turns are at most about nine frames, in place of twelve.
+**Cost.** The bound is 64 KiB of heap and 24 KiB of stack, where the manual had said to allow 64 kB in all. A leaf's turns are at most about nine frames, in place of twelve.

@@ -28,9 +28,10 @@ MODEM = "rate_bps = 50000\nmtu = 240\noverhead_us = 2000\njitter_ms = 50\n"
 class Board:
     """To kill its process is to cut its power, since its flash is a file."""
 
-    def __init__(self, rig: Rig, kind: str, modem: SerialMock) -> None:
+    def __init__(self, rig: Rig, kind: str, modem: SerialMock, store_bytes: int = STORE_BYTES) -> None:
         self.rig, self.home, self.modem = rig, rig.home(LEAF), modem
-        (self.home / "store.bin").write_bytes((self.home / "store.bin").read_bytes().ljust(STORE_BYTES, b"\xff"))
+        self.errors = {"failed", "refused"}
+        (self.home / "store.bin").write_bytes((self.home / "store.bin").read_bytes().ljust(store_bytes, b"\xff"))
         self.command = [os.environ["LEAF_IN_C"], str(modem.address)]
         if kind == "qemu":
             self.command = [
@@ -54,7 +55,7 @@ class Board:
     def said(self, word: str) -> list[list[str]]:
         """What followed that word in each line, from all its starts."""
         lines = [line.split(" ", 2) for line in (self.home / "console").read_text().split("\n")[:-1]]
-        assert not [line for line in lines if line[0] in ("failed", "refused")]
+        assert not [line for line in lines if line[0] in self.errors]
         return [line[1:] for line in lines if line[0] == word]
 
     def has_receipts_for_all(self) -> bool:
@@ -143,3 +144,28 @@ def test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents
         peaks = [[int(first), *map(int, rest.split())] for first, rest in board.said("memory")]
         statics, heap, stack = map(max, zip(*peaks, strict=True))
         print(f"RAM: {statics + heap + stack} bytes, of which {heap} are heap and {stack} stack")
+
+
+def test_the_firmware_drains_a_full_store(rig: Rig, channel: list[Mock]) -> None:
+    rig.enrol(f"{POST},post,,\n{LEAF},leaf,38.5,-122.7\n")
+    board, modem = Board(rig, "qemu", SerialMock(channel, rig.folder), 40 << 10), SerialMock(channel, rig.folder)
+    board.errors.remove("refused")
+    tried = 0
+    while not (tried and board.said("refused")):
+        board.switch_on()
+        tried += MESSAGES_A_START
+        eventually(lambda tried=tried: len(board.said("accepted") + board.said("refused")) == tried)
+        board.switch_off()
+    board.switch_on()
+    eventually(lambda: len(board.said("accepted") + board.said("refused")) == tried + MESSAGES_A_START)
+    reader = Reader(rig.start(POST, f"[radios.lora]\nkiss = '{modem.address}'\n{MODEM}"))
+
+    def has_read(count: int) -> bool:
+        reader.read()
+        return len(reader.came) >= count
+
+    # Each wait is for one more, so that a slow machine has its patience for each.
+    for count in range(len(board.said("accepted"))):
+        eventually(lambda count=count: len(reader.came) > count or has_read(count + 1))
+    eventually(lambda: has_read(0) and board.has_receipts_for_all())
+    assert sorted(reader.came) == sorted((message, body) for message, body in board.said("accepted"))

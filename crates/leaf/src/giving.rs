@@ -10,6 +10,7 @@ use embermesh_hop::timing::NEVER;
 use embermesh_keyring::Body;
 use embermesh_wire::control::Control;
 use embermesh_wire::piece::{NO_SHARE, Travel};
+use embermesh_wire::rules::{FRAMES_WAITED, FRESH_FOR_MS, IDLE_AFTER, LIFETIME_PARTS};
 use embermesh_wire::{Answer, Offer, Patience, Purpose, Query, Queue, Reason, Record, RunHeader, RunWriter, Terms};
 
 use crate::books::Books;
@@ -27,16 +28,10 @@ const WINDOW: u64 = 64;
 const MOST_RANGES: usize = 16;
 /// An offer only guesses at the room that each of its pieces needs.
 const OFFERED_BYTES: u32 = 100;
-const FRESH_FOR_MS: u64 = 28_000;
 const REFUSED_FOR: Backoff = Backoff::from_secs(5, 640);
 const QUERIES_APART: Backoff = Backoff::from_secs(20, 160);
 /// For what is in doubt, or has no route.
 const RARE_QUERIES_APART: Backoff = Backoff::from_secs(40, 640);
-/// Receipts wait for the airtime of so many frames, but for no more than one part in so many of a lifetime.
-const FRAMES_WAITED: u32 = 20_000;
-const LIFETIME_PARTS: u32 = 16;
-/// A flow that brings nothing for this long has its receipt sent.
-const IDLE_AFTER: Duration = Duration::from_secs(130);
 /// A parent that claims a route, and answers so many queries in a row with nothing signed, may be sitting on the pieces.
 const QUERIES_IN_VAIN: u8 = 3;
 

@@ -23,6 +23,7 @@ mod inbox;
 mod issuer;
 pub mod kiss;
 mod log;
+pub mod lora;
 mod medium;
 mod meeting;
 mod outbox;

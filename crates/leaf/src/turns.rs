@@ -4,11 +4,12 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, MAX_LIFETIME, MessageId, Ranges};
-use embermesh_clock::{Age, Clock, Stamp};
+use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges};
+use embermesh_clock::{Clock, Stamp};
 use embermesh_wire::Errand;
 use embermesh_wire::control::{Hindsight, Query, Voucher};
 use embermesh_wire::piece::{Order, SKIP_MARGIN_MS};
+use embermesh_wire::rules::{Descent, Precedence, first_starts, may_predate};
 
 use crate::errands::{SpentErrand, name_of};
 use crate::issuer::Issuer;
@@ -60,17 +61,12 @@ pub enum Turn {
 
 /// Whether something that was accepted up to `earlier_s` before `stamp` may be older than the `horizon`.
 pub fn may_have_run(horizon: Option<Stamp>, clock: &Clock, stamp: Stamp, earlier_s: u32) -> bool {
-    let Some((horizon, age)) = horizon.map(|horizon| clock.ages_together(horizon, stamp)) else { return false };
-    // As on a node, a guess is good enough against a loss that is older than any lifetime.
-    let age = Age { guessed: age.guessed && horizon.least <= MAX_LIFETIME.as_millis() as u64, ..age };
-    !horizon.is_surely_older_than(age.plus(u64::from(earlier_s) * 1000))
+    horizon.is_some_and(|horizon| may_predate(horizon, stamp, earlier_s, clock))
 }
 
 impl Task {
-    /// The starts that its issuer knew to be earlier. A retry lists tasks from later ones too.
-    fn earlier_starts(&self) -> impl Iterator<Item = Epoch> {
-        let listed = self.order.after.iter().filter_map(|span| span.epoch).filter(|_| self.retried_s.is_none());
-        self.order.follows.iter().copied().chain(listed)
+    fn descent(&self) -> Descent {
+        Descent::of(self.id.flow, &self.order, self.retried_s.is_some())
     }
 
     /// Its errand is not looked at.
@@ -88,13 +84,14 @@ impl Task {
         };
         let is_doubtful = may_have_run(horizon, clock, self.dated, self.retried_s.unwrap_or(0))
             && !since_loss(flow.epoch).contains(seq);
-        let last = issuer.last_run.filter(|&last| last != flow.epoch && self.earlier_starts().all(|it| it != last));
+        let precedence = self.descent().precedence(issuer.last_run, &issuer.earlier);
+        let last = issuer.last_run.filter(|_| precedence != Precedence::SameOrLater);
         let is_vouched =
             word.is_some_and(|it| it.voucher.may_run.contains(seq) && it.query.last_run == issuer.last_run);
         let is_over = word.is_some_and(|it| it.hindsight.over.contains(seq));
         let is_overtaken = issuer.ledger(flow.epoch).is_some_and(|it| seq < it.run_below)
             || last.is_some_and(|last| {
-                issuer.earlier.contains(&flow.epoch)
+                precedence == Precedence::Earlier
                     || !is_vouched && word.is_some_and(|it| it.hindsight.later.contains(&last))
             });
         let itself = Ranges::from(seq..seq + 1);
@@ -134,11 +131,8 @@ impl Task {
         ledger.tally.raise_floor(self.floor);
         (ledger.run_below, issuer.running) = (seq, Some(self.id));
         if issuer.last_run != Some(flow.epoch) {
-            let earlier = &mut issuer.earlier;
-            earlier.clear();
-            for start in issuer.last_run.replace(flow.epoch).into_iter().chain(self.earlier_starts()) {
-                earlier.extend((earlier.len() < STARTS_REMEMBERED && !earlier.contains(&start)).then_some(start));
-            }
+            let starts = issuer.last_run.replace(flow.epoch).into_iter().chain(self.descent().earlier);
+            issuer.earlier = first_starts(starts, STARTS_REMEMBERED);
         }
         issuer.running_errand =
             self.errand.map(|errand| SpentErrand { name: name_of(flow.source, errand), at: now.at, left_ms });

@@ -29,6 +29,7 @@ mod patterns;
 pub mod piece;
 mod prior_age;
 mod record;
+pub mod rules;
 mod run;
 mod shorthand;
 mod tally;

@@ -256,6 +256,22 @@ pub extern "C" fn embermesh_kiss_transmit(
     datagram.map(|datagram| kiss::encode(&datagram, |byte| write(context, byte))).is_some()
 }
 
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn embermesh_lora_receive(it: &mut Handle, now_us: u64, frame: *mut u8, len: usize) {
+    if len > 0 {
+        let datagram = embermesh_leaf::lora::decode(unsafe { slice::from_raw_parts_mut(frame, len) });
+        unsafe { embermesh_handle_datagram(it, now_us, datagram.as_mut_ptr(), datagram.len()) };
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn embermesh_lora_transmit(it: &mut Handle, now_us: u64, out: *mut u8) -> usize {
+    let datagram = it.leaf.poll_transmit(Instant::from_micros(now_us));
+    let frame = datagram.map(|datagram| embermesh_leaf::lora::encode(&datagram)).unwrap_or_default();
+    unsafe { out.copy_from_nonoverlapping(frame.as_ptr(), frame.len()) };
+    frame.len()
+}
+
 fn checked(has_succeeded: bool) -> Result<(), NorFlashErrorKind> {
     has_succeeded.then_some(()).ok_or(NorFlashErrorKind::Other)
 }

@@ -26,10 +26,7 @@ impl Note for LineageNote {
 
 /// As many of `starts` as a task can name, each once.
 pub fn first_names(starts: impl Iterator<Item = Epoch>) -> Vec<Epoch> {
-    starts.fold(Vec::new(), |mut names, start| {
-        names.extend((names.len() < STARTS_NAMED && !names.contains(&start)).then_some(start));
-        names
-    })
+    embermesh_wire::rules::first_starts(starts, STARTS_NAMED)
 }
 
 pub struct Lineage {

@@ -8,11 +8,10 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, Seq};
 use embermesh_vault::Origin;
 use embermesh_wire::Patience;
+pub(super) use embermesh_wire::rules::IDLE_AFTER;
 
 use crate::flow::Holdings;
 
-/// A flow that brings nothing for this long may have stopped, and then waiting gathers nothing more.
-pub(super) const IDLE_AFTER: Duration = Duration::from_secs(130);
 /// A source that sends seldom has more patience, and is given one part in this many of that if it is longer.
 const IDLE_PARTS: u32 = 5;
 

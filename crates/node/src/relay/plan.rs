@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Demand, Haste};
 use embermesh_wire::Purpose;
+pub(super) use embermesh_wire::rules::FRESH_FOR_MS;
 use smallvec::SmallVec;
 
 use super::any_post;
@@ -26,7 +27,6 @@ use crate::flow::{Flow, Held};
 use crate::io::LinkCall;
 use crate::neighbour::{Action, Tier};
 
-pub(super) const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.
 pub(super) const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 /// A better way than a poor link is usually found in seconds, and a backlog would waste the air meanwhile.

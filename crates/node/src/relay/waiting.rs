@@ -4,19 +4,16 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant};
 use embermesh_wire::Patience;
+use embermesh_wire::rules::{FRAMES_WAITED, LIFETIME_PARTS};
 
 use super::patience::{IDLE_AFTER, is_receipt_asked_for};
 use super::plan::Planner;
 use crate::flow::Flow;
 use crate::neighbour::Neighbour;
 
-/// The receipts of 100 flows, over three hops each, then take about 1% of a channel.
-const FRAMES_WAITED: u32 = 20_000;
 /// A shorter wait saves little, and costs the custody signals that a prompt receipt makes needless.
 const WORTH_WAITING: Duration = Duration::from_secs(80);
 const READINGS_COVERED: u32 = 20;
-/// The wait takes at most one part in this many of a lifetime, so a receipt that is lost can be fetched again in time.
-const LIFETIME_PARTS: u32 = 16;
 
 impl Planner<'_> {
     /// A source chooses its flow's patience, and any other holder can only end it. Returns when it runs out.

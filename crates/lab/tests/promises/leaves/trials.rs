@@ -299,3 +299,12 @@ fn tasks_that_expire_one_after_another_are_settled_by_drone() {
         assert!(summary.lives.iter().all(|life| life.expired_s.min(life.receipt_s).is_finite()), "{summary}");
     }
 }
+
+#[test]
+fn a_leaf_on_a_bare_chip_frames_its_datagrams_as_the_drivers_do() {
+    let mut frame = embermesh_leaf::lora::encode(b"datagram");
+    assert_eq!(frame, [&embermesh_phy::Waveform::HEADER[..], b"datagram"].concat());
+    // An RNode numbers its frames there.
+    frame[0] = 0xa0;
+    assert_eq!(embermesh_leaf::lora::decode(&mut frame), b"datagram");
+}

@@ -6,7 +6,7 @@
 
 use embermesh_bundle::wire_struct;
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
-use embermesh_wire::piece::Order;
+pub use embermesh_wire::rules::{Descent, Precedence};
 
 use std::collections::BTreeMap;
 
@@ -37,38 +37,6 @@ wire_struct!(MovedNote { 0 });
 impl Note for MovedNote {
     const TAG: u8 = 127;
     const IS_VITAL: bool = true;
-}
-
-/// Where a task's start stands beside the one that last ran.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Precedence {
-    SameOrLater,
-    Earlier,
-    Unknown,
-}
-
-/// Where a task stands among its issuer's starts.
-pub struct Descent {
-    issuer: NodeId,
-    start: Epoch,
-    earlier: Vec<Epoch>,
-}
-
-impl Descent {
-    /// A task has the place of its booking. A retry lists tasks from later starts too, so only its names count.
-    pub fn of(id: FlowId, order: &Order, is_retry: bool) -> Self {
-        let listed = order.after.iter().filter_map(|span| span.epoch).filter(|_| !is_retry);
-        let earlier = order.follows.iter().copied().chain(listed).collect();
-        Self { issuer: id.source, start: id.epoch, earlier }
-    }
-
-    pub fn names(&self, start: Epoch) -> bool {
-        self.earlier.contains(&start)
-    }
-
-    pub fn first_names(&self) -> Vec<Epoch> {
-        first_names(self.earlier.iter().copied())
-    }
 }
 
 #[derive(Default)]
@@ -108,14 +76,8 @@ impl Issuers {
 
     /// `ran_before_loss` counts only if no task of this issuer's has run since the loss.
     pub fn precedence(&self, task: &Descent, ran_before_loss: Option<Epoch>) -> Precedence {
-        let Some(last) = self.last_start(task.issuer).or(ran_before_loss) else { return Precedence::SameOrLater };
-        if last == task.start || task.earlier.contains(&last) {
-            Precedence::SameOrLater
-        } else if self.last.get(&task.issuer).is_some_and(|(last, _)| last.earlier.contains(&task.start)) {
-            Precedence::Earlier
-        } else {
-            Precedence::Unknown
-        }
+        let before_last = self.last.get(&task.issuer).map_or(&[][..], |(last, _)| &last.earlier);
+        task.precedence(self.last_start(task.issuer).or(ran_before_loss), before_last)
     }
 
     /// Whether `task` is later than all that has had an entry, apart from the last start's own tasks.

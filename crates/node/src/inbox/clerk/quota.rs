@@ -7,6 +7,7 @@ use embermesh_api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_bundle::{Class, FlowId, PIECE_BYTES, Ranges, Seq};
 use embermesh_clock::{Age, Stamp};
 use embermesh_wire::piece::{Piece, Retried};
+use embermesh_wire::rules::may_predate;
 
 use super::Clerk;
 use crate::flow::every_epoch_of;
@@ -95,13 +96,8 @@ impl Clerk<'_> {
 
     /// Whether a forgotten ledger may have had what was accepted `earlier_s` before the message with this stamp.
     pub fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
-        self.books.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
-            let (forgotten, message) = self.io.clock.ages_together(forgotten, stamp);
-            // Or one that was forgotten long ago would put every guess in doubt for good.
-            let message =
-                Age { guessed: message.guessed && forgotten.least <= MAX_LIFETIME.as_millis() as u64, ..message };
-            !forgotten.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
-        })
+        let forgotten = self.books.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control);
+        forgotten.is_some_and(|forgotten| may_predate(forgotten, stamp, earlier_s, self.io.clock))
     }
 
     /// A source can make its own starts be forgotten, so what is then in doubt must not fill the store.
