@@ -308,3 +308,21 @@ fn a_leaf_on_a_bare_chip_frames_its_datagrams_as_the_drivers_do() {
     frame[0] = 0xa0;
     assert_eq!(embermesh_leaf::lora::decode(&mut frame), b"datagram");
 }
+
+/// An open bug: nothing on the board can tell that its store is an old copy.
+#[test]
+#[should_panic(expected = "it ran twice")]
+fn a_task_runs_once_although_an_old_store_is_flashed_back() {
+    let (mut mesh, leaf) = star(1, 32 << 10);
+    mesh.act(leaf, [Action::Snapshot(0)]);
+    let task = mesh.task(1, leaf, DAY_S);
+    mesh.mesh().act(NodeId(leaf), Action::StopApplication).unwrap();
+    mesh.run_for(60.0);
+    // Its receipt never leaves.
+    mesh.cut(1, leaf);
+    mesh.mesh().act(NodeId(leaf), Action::StartApplication).unwrap();
+    mesh.act(leaf, [Action::Kill, Action::Restore(0), Action::Start]);
+    mesh.connect(1, leaf);
+    mesh.run_for(300.0);
+    assert!(ran(&mut mesh, leaf) != [task, task], "it ran twice");
+}
