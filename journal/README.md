@@ -52,6 +52,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Clear readings at another post](lulls-at-another-post.md)
 - [Sensors that sleep and still relay](sleep.md)
 - [A leaf on a microcontroller](leaf.md)
+- [A leaf's books in parts](leaf-books-in-parts.md)
 - [Putting the machine to sleep](sleeping-machines.md)
 - [What is slower than in 0.4.0](slower-than-0.4.0.md)
 - [Spreading a group's file](spreading-objects.md)
