@@ -93,3 +93,17 @@ Each of those was reported `expired` and never ran, and no task ran twice or out
 and so in doubt at any destination that has ever lost a disk. `Moved` is no longer written, but a stored one is honoured until its task has been read.
 
 **Test.** `a_retry_does_not_run_after_a_newer_task_though_its_issuers_restore_left_no_trace`.
+
+## An overtaken retry is refused (0.8.0)
+
+A node must not accept a live task and then skip it. These were reasoned through, and only the last was built.
+
+| option | fault |
+| --- | --- |
+| Move the retry behind the newer task, as 0.6.0 did | After a restore that left no trace, it runs out of order again. Devices of 0.7.0 would still skip it. |
+| Refuse it as `booking_lapsed`, so that clients book again by themselves | That says that it was never sent. After such a restore it would run twice. |
+| Refuse it for now, ask the device, and then say `booking_lapsed` | It is safe and needs no new cause, but holds up the caller for as long as the device is away. A task that a lost disk had cancelled would run. |
+| Refuse it, and send nothing | The caller never learns whether an earlier try ran. |
+| **Refuse it as `overtaken`, and ask the device as for a cancellation** | The caller must send it again itself. |
+
+[The bug's entry](bugs/overtaken-retry-is-accepted-and-skipped.md) has the rest.

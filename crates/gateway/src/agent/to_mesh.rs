@@ -133,6 +133,8 @@ impl Agent {
         match refusal {
             // The key names this bundle, which was submitted when its age block read otherwise.
             Refusal::KeyInUse { id } => _ = self.complete(ticket, Some(id)),
+            // An earlier try may have run, so only the node's report can end it.
+            Refusal::Overtaken { id } => self.accepted(ticket, id),
             // A lapsed booking was never used. A wrong one was made under settings that gave another route.
             Refusal::BookingLapsed | Refusal::WrongBooking => {
                 (refusal == Refusal::WrongBooking).then(|| self.note_offer(ticket));

@@ -78,6 +78,30 @@ fn play(seed: u64) {
     }
 }
 
+/// Several threads book and retry at random, and the issuer crashes but keeps its disk.
+#[test]
+fn with_no_lost_disk_every_task_that_is_accepted_runs() {
+    for seed in 0..200 {
+        let (mut dice, mut mesh) = (SmallRng::seed_from_u64(seed), Harness::new(&[Post, Sensor, Drone]));
+        let (mut unsent, mut accepted) = (Vec::new(), Vec::new());
+        for _ in 0..30 {
+            match dice.random_range(0..10) {
+                0..3 => unsent.push(booked(&mut mesh, Class::Task, 300, DAY_S)),
+                3..6 if !unsent.is_empty() => {
+                    let message = unsent.remove(dice.random_range(0..unsent.len()));
+                    accepted.extend(answer(&mut mesh, &message).map(|it| it.id));
+                }
+                6 => mesh.act(1, POWER_CUT),
+                7 => mesh.meet(1, 2, 20.0),
+                8 => mesh.meet(1, 3, 20.0),
+                _ => mesh.meet(2, 3, 20.0),
+            }
+        }
+        mesh.meet(1, 2, 120.0);
+        assert_eq!(sorted(mesh.delivered(2)), sorted(accepted), "seed {seed}");
+    }
+}
+
 #[test]
 fn no_order_of_retries_and_lost_disks_runs_a_task_out_of_turn_or_holds_up_a_new_one_unnamed() {
     (0..300).for_each(play);
