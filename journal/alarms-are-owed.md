@@ -18,3 +18,6 @@ rebuilt from the live picture, and a cap, a clock or a broker could end an alarm
 | What shows a fault? | The age of what waits. | An outlet's word, which was silent when nobody subscribed. |
 
 With a consumer that takes 0.5 s for a page, a burst of 100 and one later fire give 101 pages in virtual time. On real processes 0.7.0 gave about 400.
+
+On real processes, a front of 12,000 alerts was paged whole through four kills of the post and three outages of the pager, in one run: 12,010 pages under
+12,000 ids. The property test held on 3,000 further seeds, from 1000.
