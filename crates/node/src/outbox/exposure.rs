@@ -140,11 +140,9 @@ impl Exposures {
         };
         let is_alone = takers(id, io).all(has_gone);
         // What has gone in turns takes no more air, though a frugal parent may be long in signalling custody.
-        let handed_until = takers(id, io).filter_map(|one| one.handed_until).max().filter(|at| *at > Instant::ZERO);
         let on_one_disk = io.flows.get(&id).map(|flow| {
-            let has_gone = |held: &&Held| handed_until.is_some_and(|at| now - at <= io.clock.least_age(held.stamp));
-            let gone = flow.among(&self.flows[&id].waiting).take_while(has_gone).map(|held| held.seq).collect();
-            flow.on_one_disk().without(&gone).union(flow.embargoed())
+            let gone = takers(id, io).filter_map(|one| Some(flow.exchange(one.node)?.gone_by(one.handed_until?)));
+            gone.fold(flow.on_one_disk(), |left, gone| left.without(&gone)).union(flow.embargoed())
         });
         self.flows.entry(id).and_modify(|exposure| {
             exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
