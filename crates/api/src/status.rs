@@ -278,7 +278,7 @@ pub struct SignalStatus {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StrangerStatus {
     pub kind: StrangerKind,
-    /// Unknown for another fleet.
+    /// Unknown for another fleet, and for `too_many`.
     pub node: Option<NodeId>,
     /// The version of the wire, for `other_version`. It is absent if only the neighbour's release is too old.
     pub version: Option<u8>,
@@ -297,6 +297,8 @@ pub enum StrangerKind {
     Clone,
     /// Its beacons are heard, but calls to it get no answer.
     Unanswering,
+    /// It is ignored, because this node has as many neighbours as it can.
+    TooMany,
 }
 
 /// Totals since this start. A piece is a whole message, or 2 KiB of a larger one.

@@ -9,6 +9,7 @@ use embermesh_bundle::{Instant, NodeId, Reader};
 
 use embermesh_hop::wire::VERSION as MODEM_VERSION;
 
+use crate::MAX_PEERS;
 use crate::wire::{CallSeal, Incarnation, OLD_MODEM_VERSION, VERSION, call_version};
 
 /// One odd call may be noise, or have been overtaken by its sender's restart.
@@ -37,6 +38,8 @@ pub enum Oddity {
     Unanswering {
         node: NodeId,
     },
+    /// This node has [`MAX_PEERS`] neighbours already.
+    TooMany,
 }
 
 impl fmt::Display for Oddity {
@@ -56,6 +59,7 @@ impl fmt::Display for Oddity {
             Self::TooOld { node } => write!(f, "node {node} runs release 0.4.0 or an older one: upgrade that node"),
             Self::Clone { node } => write!(f, "two machines are running as node {node}: stop one"),
             Self::Unanswering { node } => write!(f, "node {node} is heard and does not answer"),
+            Self::TooMany => write!(f, "a caller is ignored, since this node has {MAX_PEERS} neighbours: add a hub"),
         }
     }
 }

@@ -50,6 +50,7 @@ pub fn stranger_status(stranger: &Stranger, now: Instant) -> StrangerStatus {
         Oddity::TooOld { node } => (StrangerKind::OtherVersion, Some(node), None),
         Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
         Oddity::Unanswering { node } => (StrangerKind::Unanswering, Some(node), None),
+        Oddity::TooMany => (StrangerKind::TooMany, None, None),
     };
     let (address, problem) = (stranger.address.to_string(), stranger.to_string());
     StrangerStatus { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }

@@ -4,10 +4,12 @@
 //! So those who have been heard lately come first, and the rest take turns within a share of the radio.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
+use embermesh_link::MAX_PEERS;
 use embermesh_node::Copies;
 
 /// A peer is present for this long after it was heard, and for at least [`PRESENT_FOR_BEACONS`].
@@ -27,28 +29,42 @@ const BURST_S: f64 = 0.06;
 const PRESENT_PER_BEACON: [f64; 2] = [4.0, 50.0];
 /// So many absent peers get each beacon whatever the rate, and no more than the second number.
 const SEARCHES_PER_BEACON: [f64; 2] = [4.0, 50.0];
-/// Anybody can forge a source address, so the callers who are answered are bounded.
-const MOST_CALLERS: usize = 256;
+/// Anybody can forge a source address, so few callers are answered who are not of this fleet. They need only learn that.
+const MOST_STRANGERS: usize = 256;
 
 pub struct Audience {
     /// By address without its zone, which a listed one may lack.
     peers: HashMap<(IpAddr, u16), Peer>,
     /// A node that is not listed gets beacons once it has called, so that one end's list is enough.
-    room_for_callers: usize,
+    most_peers: usize,
+    /// How many of the peers are [strangers](Standing::Stranger).
+    strangers: usize,
     /// What the whole radio could carry.
     datagrams_per_s: f64,
     last_beacon: Option<Instant>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Listed,
+    /// The link has taken it for one.
+    Neighbour,
+    Stranger,
+}
+
 struct Peer {
     address: SocketAddr,
-    is_listed: bool,
+    standing: Standing,
     heard_at: Option<Instant>,
     sent_at: Option<Instant>,
     unanswered: u32,
 }
 
 impl Peer {
+    fn new(address: SocketAddr, standing: Standing) -> Self {
+        Self { address, standing, heard_at: None, sent_at: None, unanswered: 0 }
+    }
+
     fn is_present(&self, now: Instant) -> bool {
         self.heard_at.is_some_and(|at| now - at < PRESENT_FOR || self.unanswered < PRESENT_FOR_BEACONS)
     }
@@ -56,31 +72,40 @@ impl Peer {
 
 impl Audience {
     pub fn new(listed: impl Iterator<Item = SocketAddr>, answers_callers: bool, rate_bps: u64) -> Self {
-        let peer = |address| Peer { address, is_listed: true, heard_at: None, sent_at: None, unanswered: 0 };
+        let peer = |address| Peer::new(address, Standing::Listed);
+        let peers: HashMap<_, _> = listed.map(|address| ((address.ip(), address.port()), peer(address))).collect();
         Self {
-            peers: listed.map(|address| ((address.ip(), address.port()), peer(address))).collect(),
-            room_for_callers: if answers_callers { MOST_CALLERS } else { 0 },
+            most_peers: peers.len() + if answers_callers { MAX_PEERS + MOST_STRANGERS } else { 0 },
+            peers,
+            strangers: 0,
             datagrams_per_s: rate_bps as f64 / BITS_PER_DATAGRAM,
             last_beacon: None,
         }
     }
 
-    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr) {
-        let key = (from.ip(), from.port());
-        if let Some(peer) = self.peers.get_mut(&key) {
-            // One who has just come gets the next beacon.
-            peer.sent_at = peer.sent_at.filter(|_| peer.is_present(now));
-            (peer.heard_at, peer.unanswered) = (Some(now), 0);
-        } else if self.room_for_callers > 0 {
-            self.room_for_callers -= 1;
-            let caller = Peer { address: from, is_listed: false, heard_at: Some(now), sent_at: None, unanswered: 0 };
-            self.peers.insert(key, caller);
+    /// `is_neighbour` says whether the link knows who sent it.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, is_neighbour: bool) {
+        let has_room = self.peers.len() < self.most_peers && (is_neighbour || self.strangers < MOST_STRANGERS);
+        let peer = match self.peers.entry((from.ip(), from.port())) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) if has_room => {
+                self.strangers += 1;
+                new.insert(Peer::new(from, Standing::Stranger))
+            }
+            Entry::Vacant(_) => return,
+        };
+        if is_neighbour && peer.standing == Standing::Stranger {
+            (peer.standing, self.strangers) = (Standing::Neighbour, self.strangers - 1);
         }
+        // One who has just come gets the next beacon.
+        peer.sent_at = peer.sent_at.filter(|_| peer.is_present(now));
+        (peer.heard_at, peer.unanswered) = (Some(now), 0);
     }
 
     /// Offers one beacon to each peer that is due, those who are present first, until `send` has no more room.
     pub fn beacon(&mut self, now: Instant, mut send: impl FnMut(SocketAddr) -> bool) -> Copies {
-        self.room_for_callers += self.peers.extract_if(|_, peer| !peer.is_listed && !peer.is_present(now)).count();
+        let gone = self.peers.extract_if(|_, peer| peer.standing != Standing::Listed && !peer.is_present(now));
+        self.strangers -= gone.filter(|(_, peer)| peer.standing == Standing::Stranger).count();
         let since_s = self.last_beacon.replace(now).map_or(1.0, |last| (now - last).as_secs_f64());
         let (mut present, mut absent): (Vec<_>, Vec<_>) = self.peers.values_mut().partition(|it| it.is_present(now));
         present.sort_unstable_by_key(|peer| (peer.sent_at, peer.address));
@@ -128,7 +153,7 @@ mod tests {
     #[test]
     fn a_present_peer_gets_every_beacon_and_absent_ones_take_turns() {
         let mut audience = Audience::new((0..=300).map(address), true, 1_000_000);
-        audience.handle_datagram(Instant::ZERO, address(150));
+        audience.handle_datagram(Instant::ZERO, address(150), true);
         let mut reached = HashSet::new();
         for at_s in 0..38 {
             let sent = beacon(&mut audience, at_s);
@@ -147,20 +172,29 @@ mod tests {
     #[test]
     fn many_who_are_present_take_turns_and_every_copy_is_counted() {
         let mut audience = Audience::new((0..221).map(address), true, 50_000);
-        (0..220).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number)));
+        (0..220).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number), true));
         let copies = audience.beacon(Instant::ZERO, |_| true);
         assert_eq!(copies, Copies { datagrams: 5 + DATAGRAMS_PER_SEARCH, sent: 6, listeners: 220, turns: 44 });
         assert_eq!((0..44).flat_map(|at_s| beacon(&mut audience, at_s)).collect::<HashSet<_>>().len(), 221);
     }
 
     #[test]
-    fn callers_are_answered_while_they_call_and_only_so_many() {
+    fn strangers_are_answered_while_they_call_and_only_so_many() {
         let mut audience = Audience::new([].into_iter(), true, 1_000_000);
-        (0..1000).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number)));
+        (0..1000).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number), false));
         let answered: Vec<_> = (0..24).flat_map(|at_s| beacon(&mut audience, at_s)).collect();
         assert_eq!(answered.into_iter().collect::<HashSet<_>>().len(), 256);
         assert_eq!(beacon(&mut audience, 61), []);
-        audience.handle_datagram(Instant::ZERO + Duration::from_secs(62), address(999));
+        audience.handle_datagram(Instant::ZERO + Duration::from_secs(62), address(999), false);
         assert_eq!(beacon(&mut audience, 63), [address(999)]);
+    }
+
+    #[test]
+    fn every_neighbour_that_calls_is_answered_however_many_strangers_do() {
+        let (mut audience, all) = (Audience::new([].into_iter(), true, 1_000_000), 1000..9192);
+        (0..1000).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number), false));
+        all.clone().for_each(|number| audience.handle_datagram(Instant::ZERO, address(number), true));
+        let answered: HashSet<_> = (0..170).flat_map(|_| beacon(&mut audience, 1)).collect();
+        assert_eq!(all.filter(|&number| !answered.contains(&address(number))).count(), 0);
     }
 }

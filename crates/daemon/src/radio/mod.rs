@@ -87,7 +87,7 @@ impl Radio {
         mut each: impl FnMut(SocketAddr, &mut [u8]) -> Option<NodeId>,
     ) -> io::Result<bool> {
         match self {
-            Self::Real(radio) => radio.receive(cx, now, buffer, |from, datagram| _ = each(from, datagram)),
+            Self::Real(radio) => radio.receive(cx, now, buffer, each),
             // A modem has no addresses.
             Self::Modem(radio) => Ok(radio.receive(cx, now, |datagram| each(([0; 4], 0).into(), datagram))),
             Self::Emulated(radio) => radio.sockets.receive(cx, buffer, |_, bytes| {
@@ -187,7 +187,7 @@ impl RealRadio {
         cx: &mut Context,
         now: Instant,
         buffer: &mut [u8; BUFFER_BYTES],
-        mut each: impl FnMut(SocketAddr, &mut [u8]),
+        mut each: impl FnMut(SocketAddr, &mut [u8]) -> Option<NodeId>,
     ) -> io::Result<bool> {
         while (self.open.is_none() || self.locator.can_move()) && self.looking.poll_tick(cx).is_ready() {
             self.look();
@@ -195,8 +195,7 @@ impl RealRadio {
         let Some((at, sockets)) = &self.open else { return Ok(false) };
         sockets.receive(cx, buffer, |from, datagram| {
             if from != at.address {
-                self.audience.handle_datagram(now, from);
-                each(from, datagram);
+                self.audience.handle_datagram(now, from, each(from, datagram).is_some());
             }
         })
     }

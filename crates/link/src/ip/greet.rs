@@ -128,7 +128,7 @@ impl IpLink {
     /// Whether there is room for this caller, and its address is not that of another meeting.
     fn admit(&mut self, id: NodeId, route: Route) -> bool {
         let Some(&owner) = self.routes.get(&route).filter(|owner| **owner != id) else {
-            return self.peers.len() < MAX_PEERS || self.peers.contains_key(&id);
+            return self.peers.contains_key(&id) || self.make_room(route);
         };
         let (now, earshot) = (self.now, &self.earshots[route.radio]);
         let claim = self.peers.get_mut(&owner).and_then(|peer| {
@@ -147,6 +147,16 @@ impl IpLink {
             self.plan(owner);
         }
         false
+    }
+
+    /// Returns whether there is room for one more peer. The session of one that has gone makes way.
+    fn make_room(&mut self, route: Route) -> bool {
+        match self.absent.first() {
+            _ if self.peers.len() < MAX_PEERS => {}
+            Some(&(_, longest_gone)) => self.forget(longest_gone),
+            None => self.strangers.note(self.now, route.address, Oddity::TooMany),
+        }
+        self.peers.len() < MAX_PEERS
     }
 
     /// Whether a handshake ended too long ago for an earlier call to be on its way, and its meeting is still not up.

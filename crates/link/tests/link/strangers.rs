@@ -1,7 +1,7 @@
 //! Other fleets, other versions and clones are reported, and a node that only restarts is not.
 
-use embermesh_bundle::Role;
-use embermesh_link::Oddity;
+use embermesh_bundle::{Role, Wire};
+use embermesh_link::{MAX_PEERS, Oddity};
 use embermesh_radio::{Contact, RadioId};
 
 use crate::mesh::*;
@@ -78,4 +78,17 @@ fn a_node_that_keeps_restarting_is_no_clone() {
         mesh.restart(1);
     }
     assert!(oddities(&mesh, 0).is_empty() && oddities(&mesh, 1).is_empty());
+}
+
+#[test]
+fn callers_beyond_the_most_neighbours_are_reported() {
+    let mut mesh = Mesh::star(FIELD, [Role::Post; 2], 0, 0.0);
+    let call = |mesh: &mut Mesh, node: usize| {
+        let beacon = [id(node).to_bytes(), vec![1, 2, 3, 1, 10, 1]].concat();
+        mesh.nodes[0].link.handle_datagram(mesh.now, 0, address(RadioId(node as u32)), &mut frozen_call(2, &beacon));
+    };
+    (1..=MAX_PEERS).for_each(|node| call(&mut mesh, node));
+    assert_eq!(oddities(&mesh, 0), []);
+    (1..=3).for_each(|more| call(&mut mesh, MAX_PEERS + more));
+    assert_eq!(oddities(&mesh, 0), [Oddity::TooMany]);
 }

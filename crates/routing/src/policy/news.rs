@@ -25,6 +25,7 @@ const SENSORS_BEHIND: f32 = 16.0;
 const WEIGHT_OF_TREND: f32 = 0.4;
 /// Between sensors, a smaller gain may be this node's own news, which has lost some age on its way back.
 const ECHO_S: f32 = 5.0;
+/// Among more, the freshest are kept.
 const MOST_POSTS: usize = 64;
 
 /// The age of the news from one post, and its history.
@@ -108,8 +109,7 @@ impl News {
         self.by_post.retain(|_, bearing| bearing.age_s(now) < 2.0 * HORIZON_S);
         for &(post, age_s) in ages_s {
             let age_s = f32::from(age_s);
-            let has_room = self.by_post.len() < MOST_POSTS || self.by_post.contains_key(&post);
-            if age_s >= HORIZON_S || !has_room {
+            if age_s >= HORIZON_S || !(self.by_post.contains_key(&post) || self.make_room(age_s, now)) {
                 continue;
             }
             let bearing = self.bearing(post);
@@ -124,6 +124,16 @@ impl News {
                 self.freshened_at = now;
             }
         }
+    }
+
+    /// Returns whether there is room for one more post, whose news is so old.
+    fn make_room(&mut self, age_s: f32, now: Instant) -> bool {
+        if self.by_post.len() < MOST_POSTS {
+            return true;
+        }
+        let ages = self.by_post.iter().map(|(&post, bearing)| (bearing.age_s(now), post));
+        let stalest = ages.max_by(|a, b| a.0.total_cmp(&b.0)).filter(|&(stalest_s, _)| age_s < stalest_s);
+        stalest.and_then(|(_, post)| self.by_post.remove(&post)).is_some()
     }
 
     /// A carrier passes a sensor that expects these waits. It lists only the shortest, so the others are no shorter.
@@ -209,6 +219,15 @@ mod tests {
         let mut news = News::new(at(0));
         (0..=50).for_each(|round| news.hear(&[(POST, 300)], None, at(400 * round)));
         assert_near(news.wait_s(POST, at(20_000)), 500.0);
+    }
+
+    #[test]
+    fn a_near_post_is_learnt_however_many_far_ones_are_known() {
+        let mut news = News::new(at(0));
+        news.hear(&Vec::from_iter((100..220).map(|post| (NodeId(post), 900))), None, at(0));
+        news.hear(&[(POST, 30), (NodeId(2), 950)], None, at(0));
+        assert_eq!([POST, NodeId(2)].map(|post| news.age_s(post, at(0))), [Some(30.0), None]);
+        assert_eq!(news.posts().count(), MOST_POSTS);
     }
 
     #[test]
