@@ -32,6 +32,10 @@ MENDED = {
     "a drone is drowned before it can count": ("carried", 61, 6000),
     "sensors are first heard late": ("carried", 87, 620),
     "an island has a lone drone, whose news and load it should leave alone": ("carried", 72239, 1150),
+    "a LoRa sprawl under masts wakes with the sun": ("wide", 402, 1700),
+    "so does a larger one": ("wide", 1026, 4500),
+    "a sprawl is given a file, and then reboots": ("wide", 400, 12_000),
+    "a sprawl with a backlog is given an order": ("wide", 414, 7000),
 }
 
 

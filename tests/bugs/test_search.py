@@ -82,6 +82,21 @@ def test_slow_questions_clear_a_doubt_at_most_timings(tmp_path):
     assert len(failures) <= 13, failures
 
 
+def test_a_reading_that_only_waits_in_the_lane_of_a_new_next_hop_gets_its_mirror_at_most_timings(tmp_path):
+    """Once it was taken for sent, and half of the timings failed. A late copy at the others is an open bug."""
+    drawn = tmp_path / "drawn/case.jsonl"
+    subprocess.run([BINARY, "sim", "--replay", "12100000045", "--out", drawn.parent], capture_output=True, check=False)
+    drawn.write_text(drawn.read_text().replace('"duty_cycle":0.01', '"duty_cycle":1.0'))
+    said = [replay(varied).stdout for varied in at_timings(drawn, range(20), tmp_path)]
+    assert sum("Every promise was kept" in one for one in said) >= 16, [one.splitlines()[-1] for one in said]
+
+
+def test_a_source_at_one_percent_copies_its_readings_again_before_a_second_fire(tmp_path):
+    """Its post is out of reach, so they are still owed at the end."""
+    for varied in at_timings(ROOT / "tests/bugs/two-fires-at-one-percent.jsonl", range(10), tmp_path):
+        assert replay(varied).stdout.endswith("The case fails: still owed at the end\n")
+
+
 @pytest.mark.parametrize("seed", ["2271000013", "2291000015"])
 def test_a_slow_crowd_delivers_everything_after_an_overload(seed):
     """That it does so within a minute is an open bug."""

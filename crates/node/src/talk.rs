@@ -213,13 +213,14 @@ impl Talk {
         let round = |purse: Purse| {
             Duration::from_secs_f64(allowance.price(NEWS_BYTES) * allowance.met.max(1) as f64 / purse.share)
         };
+        let is_slow = allowance.price(NEWS_BYTES) > NARROW_FROM_S;
         Pace {
             lesser: round(allowance.usual) + (allowance.usual.ready_at() - now),
             pressing: round(allowance.pressing),
             lookups_at: allowance.pressing.ready_at(),
             is_modem: allowance.air.is_modem,
-            is_narrow: allowance.air.is_modem
-                && (allowance.price(NEWS_BYTES) > NARROW_FROM_S || allowance.heard >= NARROW_AMONG),
+            is_narrow: allowance.air.is_modem && (is_slow || allowance.heard >= NARROW_AMONG),
+            may_seem_wide: !is_slow,
         }
     }
 

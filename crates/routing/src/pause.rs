@@ -23,8 +23,16 @@ pub struct Pace {
     pub lookups_at: Instant,
     /// There is never air for news of other sensors.
     pub is_narrow: bool,
+    /// The neighbour may take the link for a wide one all the same, so it must be told that there are more sensors.
+    pub may_seem_wide: bool,
     /// Records can wait for seconds there, so an answer may be long out of date. Its link is priced by how faint it is, in whole hops.
     pub is_modem: bool,
+}
+
+impl Pace {
+    pub(crate) fn tells_of_stand_in(self) -> bool {
+        !self.is_narrow || self.may_seem_wide
+    }
 }
 
 /// How much it matters that a record goes at once. On a contested channel the others wait for a frame to share.

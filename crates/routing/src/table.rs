@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::gradient::{Candidate, Gradient};
 
-/// Far more than honest neighbours can advertise.
+/// Of each kind, so that a hub's sensors never crowd out its posts.
 const MOST_GRADIENTS: usize = 8192;
 
 /// Destinations compete for a place only with their own kind.
@@ -51,10 +51,17 @@ impl Table {
         self.0.iter_mut().find_map(|kind| kind.get_mut(&destination)).map(Box::as_mut)
     }
 
-    /// The gradient to `destination`, begun if need be and if there is room.
-    pub fn entry(&mut self, destination: NodeId, role: Role, now: Instant) -> Option<&mut Gradient> {
-        if self.get(destination).is_none() && self.0.iter().map(BTreeMap::len).sum::<usize>() < MOST_GRADIENTS {
-            self.0[Kind::of(role) as usize].insert(destination, Box::new(Gradient::new(role, now)));
+    /// The gradient to `destination`, begun if need be and if there is room. A neighbour always has room.
+    pub fn entry(
+        &mut self,
+        destination: NodeId,
+        role: Role,
+        is_neighbour: bool,
+        now: Instant,
+    ) -> Option<&mut Gradient> {
+        let kind = Kind::of(role) as usize;
+        if self.get(destination).is_none() && (is_neighbour || self.0[kind].len() < MOST_GRADIENTS) {
+            self.0[kind].insert(destination, Box::new(Gradient::new(role, now)));
         }
         self.get_mut(destination)
     }

@@ -463,6 +463,16 @@ fn a_device_beyond_a_narrow_link_is_found_however_far_off_that_link_is() {
 }
 
 #[test]
+fn and_so_is_one_beyond_a_link_that_only_its_far_end_takes_for_narrow() {
+    let mut mesh = line_into_narrows(3, 1);
+    mesh.routers[1].set_pace(NodeId(POST), Pace { is_narrow: true, may_seem_wide: true, ..Pace::default() });
+    mesh.run_for(60);
+    mesh.look_up(POST, 3, true);
+    mesh.run_for(3);
+    assert!(mesh.leads(POST, 3));
+}
+
+#[test]
 fn a_sensor_that_comes_and_goes_costs_no_more_than_the_budget_allows_but_a_post_is_told_of_at_once() {
     let mut mesh = Mesh::new(vec![Role::Post, Role::Sensor, Role::Sensor]);
     let (listener, rest) = (NodeId(9), Duration::from_secs(10));
@@ -519,4 +529,18 @@ fn a_post_that_was_alone_looks_for_its_devices_as_soon_as_it_has_company() {
     mesh.toggle(0, 1, 400);
     mesh.run_for(2);
     assert!(mesh.leads(0, 3));
+}
+
+#[test]
+fn a_hub_that_knows_thousands_of_sensors_still_learns_a_post_and_a_new_neighbour() {
+    let (mut hub, now) = (Router::new(NodeId(1), Role::Truck, 0), Instant::ZERO);
+    let newcomers = (10..8300).map(|node| (node, Role::Sensor)).chain([(POST, Role::Post)]);
+    for (node, role) in newcomers {
+        let mut newcomer = Router::new(NodeId(node), role, 0);
+        newcomer.meet(NodeId(1), Role::Truck, 1000);
+        hub.meet(NodeId(node), role, 1000);
+        std::iter::from_fn(|| newcomer.next_gossip(NodeId(1), now)).for_each(|it| hub.hear(NodeId(node), it, now));
+    }
+    hub.settle(now);
+    assert_eq!([POST, 8299].map(|node| hub.route(NodeId(node)).map(|hop| hop.via.0)), [Some(POST), Some(8299)]);
 }

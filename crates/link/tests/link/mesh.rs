@@ -107,6 +107,7 @@ pub struct Outbox {
     distance: Option<u64>,
     has_only_copy: bool,
     lacks_second_disk: bool,
+    needs_only_a_route: bool,
 }
 
 impl Outbound for Outbox {
@@ -130,6 +131,10 @@ impl Outbound for Outbox {
 
     fn lacks_second_disk(&mut self) -> bool {
         self.lacks_second_disk
+    }
+
+    fn is_worth_a_meeting(&self, _: NodeId, _: &[u8]) -> bool {
+        !self.needs_only_a_route
     }
 
     fn distance(&mut self) -> Option<u64> {
@@ -317,6 +322,10 @@ impl Mesh {
 
     pub fn flood(&mut self, from: usize, to: usize, lane: Lane) {
         self.send(from, to, lane, 315, usize::MAX);
+    }
+
+    pub fn need_only_a_route(&mut self, node: usize) {
+        self.nodes[node].outbox.needs_only_a_route = true;
     }
 
     pub fn give_only_copy(&mut self, node: usize) {

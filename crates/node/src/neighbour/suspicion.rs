@@ -60,6 +60,11 @@ impl Suspicion {
         now >= self.on_probation_until && std::mem::take(&mut self.is_suspect)
     }
 
+    /// It has brought another node's new message, so it does not discard everything. That clears no suspect.
+    pub fn handle_proof_of_relaying(&mut self) {
+        self.unanswered_since = None;
+    }
+
     /// Its meeting has ended, with this as the `oldest` piece that was its move. Returns whether anything is held against it.
     pub fn suspend(&mut self, oldest: Option<(FlowId, Stall)>) -> bool {
         self.left_over = oldest.or(self.left_over);

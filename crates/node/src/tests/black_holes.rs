@@ -177,6 +177,33 @@ fn one_that_makes_a_reading_look_too_old_to_deliver() {
     }
 }
 
+/// The post's task for sensor 4 is lost in a rogue. That may bring sensor 4's readings all the same.
+fn suspects_of_a_post(brings_readings: bool, after_s: u64) -> Vec<u32> {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[]);
+    let mut relay = relays(move |_| brings_readings.then(Age::default));
+    mesh.capture(&[1, 4], move |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| match record {
+        Record::Hello(_) if from == NodeId(1) => voice.claim_route(from, NodeId(4), Sensor),
+        _ if from == NodeId(1) => voice.swallow(from, record, pieces),
+        _ => relay(voice, from, record, pieces),
+    });
+    mesh.run_for(30);
+    mesh.send(1, 4, Task, b"land");
+    for _ in 0..after_s / 30 {
+        mesh.send(4, 1, Reading, b"calm");
+        mesh.run_for(30);
+    }
+    assert_eq!(mesh.bodies(1).is_empty(), !brings_readings);
+    mesh.suspects(1)
+}
+
+/// It may be an honest mast with a full modem, and to suspect that would flood the modem with lookups.
+#[test]
+fn a_neighbour_that_brings_others_readings_has_ten_minutes_for_a_task_and_one_that_brings_none_has_two() {
+    let suspects =
+        [(false, 180), (true, 570), (true, 660)].map(|(brings, after_s)| suspects_of_a_post(brings, after_s));
+    assert_eq!(suspects, [vec![ROGUE], vec![], vec![ROGUE]]);
+}
+
 #[test]
 fn a_post_whose_application_is_down_makes_nobody_suspect() {
     let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);

@@ -21,7 +21,7 @@ impl Router {
     pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
         for Advert { destination, role, distance } in adverts {
             if !self.speaks_for(destination)
-                && let Some(gradient) = self.gradients.entry(destination, role, now)
+                && let Some(gradient) = self.gradients.entry(destination, role, destination == from, now)
             {
                 gradient.forget(from);
                 gradient.candidates.push(Candidate { via: from, advertised: distance, link_cost });
@@ -236,7 +236,7 @@ impl Router {
         if !neighbour.stale.is_empty() {
             neighbour.release_gathered(self.now);
         }
-        let is_narrow = neighbour.is_narrow();
+        let (is_narrow, hears_stand_in) = (neighbour.is_narrow(), neighbour.pace.tells_of_stand_in());
         let (mut adverts, retractions) = (Vec::new(), &mut neighbour.retractions);
         // Retractions that are waiting go first, or one could cancel a later advert.
         let most = if retractions.is_empty() { MAX_ENTRIES } else { 0 };
@@ -245,7 +245,7 @@ impl Router {
         {
             let told = neighbour.told.get(&destination);
             let advert = match self.gradients.get_mut(destination) {
-                _ if destination == self.me || (Some(destination) == self.stand_in && !is_narrow) => {
+                _ if destination == self.me || (Some(destination) == self.stand_in && hears_stand_in) => {
                     Some(Advert { destination, role: self.role, distance: Distance { serial: self.serial, cost: 0 } })
                 }
                 Some(gradient) if is_narrow && gradient.role == Role::Sensor => None,

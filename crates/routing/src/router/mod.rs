@@ -314,7 +314,11 @@ impl Router {
     /// Call it before asking for the neighbour's gossip.
     pub fn set_pace(&mut self, peer: NodeId, pace: Pace) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        if std::mem::replace(&mut neighbour.pace, pace).is_narrow != pace.is_narrow {
+        let former = std::mem::replace(&mut neighbour.pace, pace);
+        if former.tells_of_stand_in() != pace.tells_of_stand_in() {
+            neighbour.stale.extend(self.stand_in);
+        }
+        if former.is_narrow != pace.is_narrow {
             // The meeting has begun, or has moved to another radio.
             neighbour.stale.extend(self.gradients.of(Kind::Sensor).map(|(node, _)| node).chain(self.stand_in));
             if pace.is_narrow {

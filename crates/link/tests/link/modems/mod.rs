@@ -7,6 +7,7 @@ mod crowds;
 mod haste;
 mod hubs;
 mod load;
+mod masts;
 mod meddling;
 mod meetings;
 mod outside;

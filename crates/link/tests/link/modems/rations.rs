@@ -51,3 +51,18 @@ fn tries_of_a_silent_peer_leave_the_savings_alone() {
     mesh.run_until(320.0);
     within("the seconds of savings that were spent", saved_s - left_s(&mesh), ..0.3);
 }
+
+/// The peer may be a second disk that has burnt.
+#[test]
+fn a_check_on_a_peer_does_not_wait_for_airtime_while_the_savings_are_full() {
+    let mut mesh = rationed(1, 0.01, 0.0);
+    mesh.run_until(7200.0);
+    mesh.send(1, 0, Lane::Urgent, 20, 1);
+    mesh.run_until(7300.0);
+    mesh.tape = Some(Vec::new());
+    mesh.nodes[1].link.check(id(0), Duration::from_secs(20));
+    mesh.serve(1);
+    mesh.run_until(7325.0);
+    let sensor = mesh.nodes[1].radios[0];
+    assert!(mesh.tape.unwrap().iter().any(|datagram| datagram.from == sensor && datagram.is_of_a_meeting()));
+}
