@@ -5,4 +5,5 @@
 - **Cause.** The watch moved on, and nothing tried again.
 - **Fix.** The post tries again every 5 s, while the node has the picture.
 - **Test.** `test_a_picture_that_the_folder_could_not_take…` in `clients/python/tests/test_post_keeps.py`.
-- **Left.** A restart ends those tries. The file is listed, with no picture.
+- **It came back** after a restart, since the list of tries was in memory. Each file's row now says whether it is still unwritten, and the
+  test has a restart too. That cost nothing.

@@ -69,12 +69,18 @@ def test_the_node_works_while_the_posts_folder_is_away_and_the_console_returns_w
     eventually(lambda: [entry.body for entry in drone.read_inbox(None).items] == [b"climb", b"land"])
 
 
-def test_a_picture_that_the_folder_could_not_take_is_kept_once_it_can(rig):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_picture_that_the_folder_could_not_take_is_kept_once_it_can(rig, restarts):
     post, obstacle = rig.enrol().start(1, "[post]"), rig.home(1) / "post" / "pictures"
     obstacle.touch()
     sent = rig.start(3).send(Outgoing(1, photograph(140), "bulk"))
     assert not eventually(post.files)[0]["picture"]
+    if restarts:
+        post.set_group("saved", [3])
+        rig.kill(1)
     obstacle.unlink()
+    if restarts:
+        post = rig.restart(1)
     eventually(lambda: post.files()[0]["picture"] and not post.status()["faults"])
     assert post.picture(sent)
 

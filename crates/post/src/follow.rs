@@ -7,20 +7,19 @@ pub mod alerts;
 pub mod hang;
 pub mod readings;
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_api::{Delivery, Entry, Position, Reply, Request, Vantage, Watch};
-use embermesh_bundle::Class;
+use embermesh_bundle::{Class, MessageId};
 use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::hang::unless_hung;
 use crate::Post;
 use crate::picture::Log;
-use crate::picture::files::{File, Image, MOST_FILES};
+use crate::picture::files::{File, Image};
 use crate::picture::nodes::Heard;
 use crate::picture::rules::Evidence;
 use crate::troubles::Part;
@@ -71,7 +70,7 @@ pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, 
 }
 
 pub async fn follow(post: Post, log: Log) -> Result<()> {
-    let (mut has_caught_up, mut unwritten) = (false, Unwritten::default());
+    let (mut has_caught_up, mut unwritten) = (false, Unwritten { due: (log == Log::Inbox).then(Instant::now) });
     let note = |progress| _ = (log == Log::Inbox).then(|| post.progress.send_replace(progress));
     loop {
         unwritten.retry(&post).await;
@@ -103,12 +102,13 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
                     // One that was in doubt may have been listed when only part of it had come.
                     if post.with(|picture, _| picture.files.get(message.id).is_none_or(|file| file.image.is_none())) {
-                        let (mut heard, kept) = (Heard::of(message, now), keep_picture(&post, message).await);
-                        kept.as_ref().is_some_and(Result::is_err).then(|| unwritten.add(message));
+                        let kept = keep_picture(&post, message.into()).await;
+                        let (mut heard, is_unwritten) = (Heard::of(message, now), matches!(kept, Some(Err(_))));
+                        is_unwritten.then(|| unwritten.retry_later());
                         let image = kept.and_then(Result::ok);
                         post.with(|picture, _| {
                             heard.place = picture.nodes.place_at(heard.id.flow.source, heard.at);
-                            picture.files.add(File { heard, possible_repeat, image })
+                            picture.files.add(File { heard, possible_repeat, image, is_unwritten })
                         });
                     }
                 }
@@ -147,16 +147,12 @@ fn is_file(message: &Delivery) -> bool {
 }
 
 /// The pictures that the post's folder could not take. They are tried again for as long as the node has them.
-#[derive(Default)]
 struct Unwritten {
-    messages: VecDeque<Delivery>,
     due: Option<Instant>,
 }
 
 impl Unwritten {
-    fn add(&mut self, message: &Delivery) {
-        self.messages.push_back(Delivery { body: None, ..message.clone() });
-        self.messages.drain(..self.messages.len().saturating_sub(MOST_FILES));
+    fn retry_later(&mut self) {
         self.due.get_or_insert_with(|| Instant::now() + WRITE_AGAIN_AFTER);
     }
 
@@ -168,24 +164,32 @@ impl Unwritten {
         if self.due.take_if(|due| *due <= Instant::now()).is_none() {
             return;
         }
-        while let Some(message) = self.messages.front() {
-            if post.with(|picture, _| picture.files.get(message.id).is_some_and(|file| file.image.is_none())) {
-                match keep_picture(post, message).await {
-                    Some(Ok(image)) => post.with(|picture, _| picture.files.show(message.id, image)),
-                    Some(Err(_)) => return self.due = Some(Instant::now() + WRITE_AGAIN_AFTER),
-                    None => {}
-                }
-            }
-            self.messages.pop_front();
+        while let Some((id, len)) = post.with(|picture, _| picture.files.first_unwritten()) {
+            let kept = keep_picture(post, Body { id, len, start: Vec::new() }).await;
+            let Ok(image) = kept.transpose() else { return self.retry_later() };
+            post.with(|picture, _| picture.files.settle(id, image));
         }
     }
 }
 
+/// A message's body, of which only the start may be at hand.
+struct Body {
+    id: MessageId,
+    len: u64,
+    start: Vec<u8>,
+}
+
+impl From<&Delivery> for Body {
+    fn from(message: &Delivery) -> Self {
+        Self { id: message.id, len: message.len, start: message.body.clone().unwrap_or_default() }
+    }
+}
+
 /// A message's body, as far as the node has it and `wants_more` says of what has come.
-async fn fetch(post: &Post, message: &Delivery, wants_more: impl Fn(&[u8]) -> bool) -> Vec<u8> {
-    let mut body = message.body.clone().unwrap_or_default();
-    while (body.len() as u64) < message.len && (body.is_empty() || wants_more(&body)) {
-        let request = Request::ReadBody { id: message.id, offset: body.len() as u64, max_bytes: CHUNK_BYTES };
+async fn fetch(post: &Post, message: impl Into<Body>, wants_more: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+    let Body { id, len, start: mut body } = message.into();
+    while (body.len() as u64) < len && (body.is_empty() || wants_more(&body)) {
+        let request = Request::ReadBody { id, offset: body.len() as u64, max_bytes: CHUNK_BYTES };
         match post.node.call(request).await {
             Ok(Reply::Body(chunk)) if !chunk.is_empty() => body.extend(chunk),
             Ok(_) => break,
@@ -196,13 +200,14 @@ async fn fetch(post: &Post, message: &Delivery, wants_more: impl Fn(&[u8]) -> bo
 }
 
 /// `None` if it is no picture, is too large or is gone.
-async fn keep_picture(post: &Post, message: &Delivery) -> Option<io::Result<Image>> {
-    let room = post.picture_bytes.checked_sub(message.len).filter(|_| message.len <= MAX_PICTURE_BYTES)?;
+async fn keep_picture(post: &Post, message: Body) -> Option<io::Result<Image>> {
+    let Body { id, len, .. } = message;
+    let room = post.picture_bytes.checked_sub(len).filter(|_| len <= MAX_PICTURE_BYTES)?;
     let body = fetch(post, message, |body| Image::media_type_of(body).is_some()).await;
-    let image = Image::of(&body).filter(|_| body.len() as u64 == message.len)?;
+    let image = Image::of(&body).filter(|_| body.len() as u64 == len)?;
     let others = post.with(|picture, _| picture.files.keep_within(room));
     let keep =
-        async { post.pictures.keep_only(others).await.and(post.pictures.put(message.id.to_string(), body).await) };
+        async { post.pictures.keep_only(others).await.and(post.pictures.put(id.to_string(), body).await) };
     let kept = unless_hung(post, keep).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
     match &kept {
         Ok(()) => post.troubles.end(Part::Pictures),

@@ -282,7 +282,9 @@ fn storage_table(run: &Run) -> Markup {
 
 fn power_section(run: &Run) -> Markup {
     let supplies = power::supplies(run);
-    let Some(median) = supplies.get(supplies.len() / 2) else { return html! {} };
+    let (Some(median), Some(board)) = (supplies.get(supplies.len() / 2), run.script.workload.power) else {
+        return html! {};
+    };
     let hungriest = supplies.iter().take(WORST_NODES).map(|(node, supply)| (stories::name(run, *node), supply));
     let rows = html! {
         @for (name, supply) in hungriest.chain([("the median sensor".into(), &median.1)]) {
@@ -294,6 +296,10 @@ fn power_section(run: &Run) -> Markup {
             h2 { "Power" }
             p.note { "The sensors that would draw most in a day like this run. power.csv lists every sensor." }
             (table(&["", "a day", "battery", "panel"], rows))
+            p.note {
+                "The board draws " (board.sleep_ma) " mA asleep, " (board.awake_ma) " mA awake and " (board.sending_ma) " mA sending, at "
+                (board.volts) " V. The battery lasts " (board.dark_days) " dark days, and the panel has " (board.sun_hours) " hours of sun a day."
+            }
         }
     }
 }

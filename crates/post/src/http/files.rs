@@ -48,7 +48,7 @@ pub struct FileView {
 )]
 pub(crate) async fn list(State(post): State<Post>, Query(latest): Query<Latest>) -> Json<FileList> {
     post.with(|picture, now| {
-        let view = |File { heard, possible_repeat, image }: &File| FileView {
+        let view = |File { heard, possible_repeat, image, .. }: &File| FileView {
             id: heard.id,
             node: heard.id.flow.source.0,
             name: picture.nodes.name(heard.id.flow.source).map(Into::into),

@@ -24,6 +24,9 @@ pub struct File {
     pub possible_repeat: bool,
     /// Absent unless the post has a copy to show.
     pub image: Option<Image>,
+    /// It is a picture that the post's folder has yet to take.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unwritten: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -77,10 +80,15 @@ impl Files {
         self.0.remove(&number.wrapping_sub(MOST_FILES as u64));
     }
 
-    /// The post now has a copy of this file.
-    pub fn show(&mut self, id: MessageId, image: Image) {
+    /// Its id and length.
+    pub fn first_unwritten(&self) -> Option<(MessageId, u64)> {
+        self.0.values().find(|file| file.is_unwritten).map(|file| (file.heard.id, file.heard.body.bytes))
+    }
+
+    /// The post now has a copy of this file, or never will.
+    pub fn settle(&mut self, id: MessageId, image: Option<Image>) {
         if let Some(file) = self.number_of(id).and_then(|number| self.0.edit(&number)) {
-            file.image = Some(image);
+            (file.image, file.is_unwritten) = (image, false);
         }
     }
 
