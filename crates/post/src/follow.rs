@@ -206,8 +206,7 @@ async fn keep_picture(post: &Post, message: Body) -> Option<io::Result<Image>> {
     let body = fetch(post, message, |body| Image::media_type_of(body).is_some()).await;
     let image = Image::of(&body).filter(|_| body.len() as u64 == len)?;
     let others = post.with(|picture, _| picture.files.keep_within(room));
-    let keep =
-        async { post.pictures.keep_only(others).await.and(post.pictures.put(id.to_string(), body).await) };
+    let keep = async { post.pictures.keep_only(others).await.and(post.pictures.put(id.to_string(), body).await) };
     let kept = unless_hung(post, keep).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
     match &kept {
         Ok(()) => post.troubles.end(Part::Pictures),

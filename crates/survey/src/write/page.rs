@@ -59,8 +59,8 @@ fn map(plan: &Plan) -> Result<Markup> {
     let points =
         |places: &[Place]| Vec::from_iter(places.iter().map(|&it| format!("{},{}", xy(it)[0], xy(it)[1]))).join(" ");
     let shift = |place| format!("translate({})", points(&[place]));
-    // The golden angle keeps the hues of hubs that were added in turn apart.
-    let colour = |hub: usize| format!("hsl({} 85% 62%)", hub * 137 % 360);
+    // The golden ratio keeps the hues of hubs that were added in turn apart. Red is left for those that nothing reaches.
+    let colour = |hub: usize| format!("hsl({} 85% 62%)", 55 + hub * 89 % 233);
     let ([width, height], dot) =
         (xy([corner[0], -corner[1]]), (60.0 / (plan.sensors.len() as f64).sqrt()).clamp(1.8, 4.0));
     let bar_km = 10_f64.powf((corner[0] / 2000.0).log10().floor());
@@ -118,7 +118,12 @@ fn standing(plan: &Plan, sensor: &Sensor) -> String {
 
 fn tables(plan: &Plan) -> Markup {
     let head = |names: &[&str]| html! { thead { tr { @for name in names { th { (name) } } } } };
+    let unreached = Vec::from_iter(plan.sensors.iter().filter(|it| it.service.is_none() && it.flight.is_none()));
     html! {
+        @if !unreached.is_empty() {
+            h2 { "Sensors that nothing reaches" }
+            p #unreached { (Vec::from_iter(unreached.iter().map(|it| name(&it.site))).join(", ")) }
+        }
         h2 { "Hubs" }
         table {
             (head(&["", "latitude", "longitude", "ground", "sensors", "load", "channel"]))
