@@ -64,10 +64,10 @@ def test_a_fire_among_lesser_alerts_is_legible(rig, page, size, fire_is_first, l
 
 def test_a_fire_is_legible_behind_more_alerts_than_the_banner_has_rows(rig, page):
     open_console(rig, page, SIZES[0])
-    sensor = rig.start(2)
-    raise_in_order(page, [(sensor, FIRE)])
-    for number in range(210):
-        alert_from(sensor, f"battery {number}")
+    sensors = [rig.start(node) for node in SENSORS]
+    raise_in_order(page, [(sensors[0], FIRE)])
+    for sensor in sensors:
+        sensor.send_batch([Outgoing(1, f"battery {number}", "alert") for number in range(30)])
     expect(page.locator("#banner h2")).to_have_text("211 new alerts")
     page.reload()
     await_legible(page.locator("#banner"), FIRE)
