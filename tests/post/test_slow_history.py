@@ -65,10 +65,11 @@ def test_readings_wait_for_a_slow_history_which_then_has_them_all(rig, history_f
 
 def test_an_alert_reaches_the_application_while_the_history_is_stalled(rig, history_file):
     with stalled(history_file):
-        post, sensor = rig.restart(1), rig.start(2)
+        post = rig.restart(1)
+        eventually(lambda: post.status()["faults"])
+        sensor = rig.start(2)
         sensor.send(Outgoing(1, "n=1"))
         entries = read_until(post, lambda entries: len(entries) == 2)
         eventually(lambda: entries)
         alert = sensor.send(Outgoing(1, "fire", "alert"))
         eventually(lambda: entries[-1].id == alert)
-        eventually(lambda: post.status()["faults"])
