@@ -1,16 +1,45 @@
-//! Reaching a host by its name, for the clients, the bridges and the gateway.
+//! Reaching a host by its name, and telling whether it still sends, for the clients, the bridges and the gateway.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, thread};
 
 use futures_util::future::select_ok;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use tokio_util::io::InspectReader;
 
 /// How long each address of a name is tried before the next joins it (RFC 8305).
 const HEAD_START: Duration = Duration::from_millis(250);
+
+/// A connection that has a [`Pulse`].
+pub type Watched = InspectReader<TcpStream, Box<dyn FnMut(&[u8]) + Send + Sync>>;
+
+/// Tells a slow link from a dead one. It sits below TLS, which yields nothing until a whole record has come.
+pub struct Pulse(Arc<AtomicBool>);
+
+impl Pulse {
+    pub fn of(stream: TcpStream) -> (Watched, Self) {
+        let has_read = Arc::<AtomicBool>::default();
+        let pulse = Self(has_read.clone());
+        (InspectReader::new(stream, Box::new(move |bytes| _ = has_read.fetch_or(!bytes.is_empty(), Relaxed))), pulse)
+    }
+
+    /// Waits for a `read` of the connection, or returns `None` once a whole span of `patience` has brought no byte.
+    pub async fn while_alive<T>(&self, patience: Duration, read: impl Future<Output = T>) -> Option<T> {
+        tokio::pin!(read);
+        loop {
+            self.0.store(false, Relaxed);
+            let outcome = timeout(patience, &mut read).await.ok();
+            if outcome.is_some() || !self.0.load(Relaxed) {
+                return outcome;
+            }
+        }
+    }
+}
 
 /// Every address of a name, and at least one.
 pub async fn look_up(host_and_port: &str) -> io::Result<Vec<SocketAddr>> {

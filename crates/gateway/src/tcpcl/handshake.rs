@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embermesh_client::net::{Pulse, Watched};
 use futures_util::{SinkExt, StreamExt};
 use hardy_bpv7::eid;
 use socket2::SockRef;
@@ -24,7 +25,7 @@ const KEEPALIVE_S: u16 = 15;
 /// Smaller segments would be mostly headers.
 const LEAST_SEGMENT_BYTES: u64 = 64;
 
-pub type Connection = Framed<Either<TcpStream, Box<TlsStream<TcpStream>>>, Codec>;
+pub type Connection = Framed<Either<Watched, Box<TlsStream<Watched>>>, Codec>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -36,6 +37,7 @@ pub enum Role {
 pub struct Terms {
     pub peer: PeerIndex,
     pub keepalive: Option<Duration>,
+    pub pulse: Pulse,
     pub segment_bytes: usize,
     pub transfer_limit_bytes: usize,
 }
@@ -52,6 +54,7 @@ pub async fn handshake(gateway: &Gateway, mut stream: TcpStream, role: Role) -> 
     let tls = settings.tls.as_ref().zip(candidates.iter().find_map(|(_, peer)| peer.tls_name.as_deref()));
     let [version, flags] = exchange_headers(&mut stream, role, tls.is_some()).await?;
 
+    let (stream, pulse) = Pulse::of(stream);
     let (stream, proof) = match tls.filter(|_| version == VERSION && flags & CAN_TLS != 0) {
         Some((tls, name)) => {
             let stream =
@@ -110,6 +113,7 @@ pub async fn handshake(gateway: &Gateway, mut stream: TcpStream, role: Role) -> 
         keepalive: Some(theirs.keepalive_s.min(KEEPALIVE_S))
             .filter(|&it| it > 0)
             .map(|it| Duration::from_secs(it.into())),
+        pulse,
         segment_bytes: theirs.segment_limit_bytes.min(MAX_SEGMENT_BYTES as u64) as usize,
         transfer_limit_bytes: theirs.transfer_limit_bytes.try_into().unwrap_or(usize::MAX),
     };

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::{fmt, io};
 
+use embermesh_client::net::Watched;
 use embermesh_client::tls::{self, Authorities, Identity, Unusable};
 use hardy_bpv7::eid;
-use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
@@ -43,12 +43,12 @@ impl Tls {
         ServerName::try_from(name).is_ok()
     }
 
-    pub async fn connect(&self, name: &str, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn connect(&self, name: &str, stream: Watched) -> io::Result<TlsStream<Watched>> {
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         self.connector.connect(name, stream).await.map(Into::into)
     }
 
-    pub async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    pub async fn accept(&self, stream: Watched) -> io::Result<TlsStream<Watched>> {
         self.acceptor.accept(stream).await.map(Into::into)
     }
 }
@@ -57,7 +57,7 @@ impl Tls {
 pub struct Proof(CertificateDer<'static>);
 
 impl Proof {
-    pub fn of(stream: &TlsStream<TcpStream>) -> Option<Self> {
+    pub fn of(stream: &TlsStream<Watched>) -> Option<Self> {
         stream.get_ref().1.peer_certificates()?.first().cloned().map(Self)
     }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use embermesh_client::net;
+use embermesh_client::net::{self, Pulse};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
@@ -94,6 +94,7 @@ pub struct Session {
     troubles: Troubles,
     sieve: Sieve,
     socket: Socket,
+    pulse: Pulse,
     incoming: FramedRead<ReadHalf<Box<dyn Stream>>, Packets>,
     outgoing: FramedWrite<WriteHalf<Box<dyn Stream>>, Codec>,
 }
@@ -150,6 +151,7 @@ impl Door {
     async fn connect(&self, client_id: &str, memory: Memory) -> Result<Session> {
         let tcp = net::dial(&self.address).await?;
         let socket = tcp.as_fd().try_clone_to_owned()?.into();
+        let (tcp, pulse) = Pulse::of(tcp);
         let stream: Box<dyn Stream> = match &self.tls {
             Some((connector, name)) => Box::new(connector.connect(name.clone(), tcp).await.context("TLS failed")?),
             None => Box::new(tcp),
@@ -178,6 +180,7 @@ impl Door {
             troubles: self.troubles.clone(),
             sieve: self.sieve.clone(),
             socket,
+            pulse,
             incoming,
             outgoing,
         })
@@ -190,7 +193,7 @@ impl Session {
     where
         Work: Future<Output = Result<T>>,
     {
-        let Self { terms, refused_bytes, troubles, sieve, socket, mut incoming, mut outgoing, .. } = self;
+        let Self { terms, refused_bytes, troubles, sieve, socket, pulse, mut incoming, mut outgoing, .. } = self;
         let terms = terms.as_ref();
         let window = Semaphore::new(terms.and_then(|it| it.receive_max).unwrap_or(u16::MAX).into());
         let keep_alive_s = terms.and_then(|it| it.server_keep_alive).filter(|s| (1..KEEP_ALIVE_S).contains(s));
@@ -210,12 +213,8 @@ impl Session {
                     // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
                     socket.set_tcp_quickack(true)?;
                 }
-                let buffered = incoming.read_buffer().len();
-                let Ok(packet) = timeout(Duration::from_secs(KEEP_ALIVE_S.into()), incoming.next()).await else {
-                    // On a slow link one packet can take longer than that.
-                    ensure!(incoming.read_buffer().len() != buffered, "it has fallen silent");
-                    continue;
-                };
+                let packet = pulse.while_alive(Duration::from_secs(KEEP_ALIVE_S.into()), incoming.next()).await;
+                let packet = packet.context("it has fallen silent")?;
                 let (id, verdict) = match packet.context("it hung up")?? {
                     Incoming::Verdict(id, verdict) => (id, verdict),
                     Incoming::Other(Packet::UnsubAck(reply)) => match reply.reasons[..] {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use tokio::io::AsyncRead;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use tokio_util::codec::FramedRead;
 
 use super::window::Window;
@@ -72,15 +71,7 @@ impl Session<'_> {
 
     async fn next_message(&self, input: &mut FramedRead<impl AsyncRead + Unpin, Codec>) -> Result<Message, Error> {
         let patience = self.terms.keepalive.map_or(LONGEST_SILENCE, |interval| 2 * interval);
-        loop {
-            let buffered = input.read_buffer().len();
-            match timeout(patience, input.next()).await {
-                Ok(message) => return message.ok_or(Error::Closed)?,
-                // On a slow link one segment can take longer than that.
-                Err(_) if input.read_buffer().len() > buffered => {}
-                Err(_) => return Err(Error::Silent),
-            }
-        }
+        self.terms.pulse.while_alive(patience, input.next()).await.ok_or(Error::Silent)?.ok_or(Error::Closed)?
     }
 
     fn handle(&self, message: Message, incoming: &mut Incoming) -> Result<Option<Answer>, Error> {
