@@ -22,6 +22,7 @@ mod placeholders;
 mod reassembly;
 mod reboots;
 mod records;
+mod refusals;
 mod to_mesh;
 mod to_peers;
 
@@ -190,7 +191,7 @@ impl Agent {
             parcel.joins = parcel.joins.map(|_| agent.set_of(parcel.origin, &bundle));
             agent.spool.count_as(ticket, kind_of(&agent.routes, parcel.origin, &bundle));
             agent.queues.insert(ticket, agent.slot(&parcel, &bundle));
-            agent.queues.release(ticket);
+            agent.resume_turn(ticket);
             if let (Some(set), Ok((span, _))) = (parcel.joins, bundle.span()) {
                 agent.joining.entry(set).or_default().insert(span);
             } else if agent.spool.is_cached(ticket) {
@@ -222,6 +223,7 @@ impl Agent {
             && self.complete(ticket, message)
         {}
         self.end_cached_messages();
+        self.begin_rounds();
         self.end_placeholders();
         while let Some(ticket) = self.queues.first_expired(self.clock_ms) {
             self.delete(ticket, &expired());

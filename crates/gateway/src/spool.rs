@@ -36,6 +36,7 @@ struct Held {
     records: Vec<RecordId>,
     charge_bytes: u64,
     booked: Option<(RecordId, Booked)>,
+    turn: Option<(RecordId, u64)>,
     part: Option<Part>,
     earlier_date_ms: Option<i64>,
     since_boot: Option<SinceBoot>,
@@ -126,6 +127,7 @@ impl Spool {
                 | Record::SinceBoot { ticket, .. }
                 | Record::Offered(ticket)
                 | Record::Task { ticket, .. } => spool.index_attached(id, ticket, record),
+                Record::Turn { ticket, due_ms } => spool.index_turn(id, ticket, due_ms),
                 Record::Timer(timer) => _ = spool.timers.insert(timer.set_by.boot, (timer, Some(id))),
                 Record::Left(digest) => _ = spool.left.insert(digest, Some(id)),
                 Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
@@ -356,12 +358,26 @@ impl Spool {
         }
     }
 
+    pub fn turn_ms(&self, ticket: Ticket) -> Option<u64> {
+        self.held.get(&ticket)?.turn.map(|(_, due_ms)| due_ms)
+    }
+
+    /// With no room, the older turn stands.
+    pub fn put_turn(&mut self, ticket: Ticket, due_ms: u64) {
+        if let Ok(record) = self.store.put(&Record::Turn { ticket, due_ms }.to_bytes()) {
+            self.index_turn(record, ticket, due_ms);
+            self.dirty = true;
+        }
+    }
+
     pub fn remove(&mut self, ticket: Ticket) {
         self.unbook(ticket);
-        let Some(Held { parcel, records, charge_bytes, part, kind, .. }) = self.held.remove(&ticket) else { return };
+        let Some(Held { parcel, records, charge_bytes, part, kind, turn, .. }) = self.held.remove(&ticket) else {
+            return;
+        };
         kind.map(|kind| self.bytes_by_kind.entry(kind).and_modify(|used| *used -= charge_bytes));
         part.map(|part| self.parts.remove(&(part.whole, ticket)));
-        records.into_iter().for_each(|record| self.store.remove(record));
+        records.into_iter().chain(turn.map(|(record, _)| record)).for_each(|record| self.store.remove(record));
         if self.ticket_of(&parcel.digest) == Some(ticket) {
             self.names.remove(&parcel.digest);
         }
@@ -474,6 +490,7 @@ impl Spool {
                 records,
                 charge_bytes: 0,
                 booked: None,
+                turn: None,
                 part: None,
                 earlier_date_ms: None,
                 since_boot: None,
@@ -496,6 +513,14 @@ impl Spool {
             }
             None => self.store.remove(record),
         }
+    }
+
+    fn index_turn(&mut self, record: RecordId, ticket: Ticket, due_ms: u64) {
+        let unused = match self.held.get_mut(&ticket) {
+            Some(held) => held.turn.replace((record, due_ms)).map(|(older, _)| older),
+            None => Some(record),
+        };
+        unused.into_iter().for_each(|record| self.store.remove(record));
     }
 
     fn index_attached(&mut self, id: RecordId, ticket: Ticket, record: Record) {

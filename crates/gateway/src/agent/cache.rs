@@ -4,11 +4,14 @@
 //! spool looks like a restart. So after a start, a cached bundle is *dormant* until the node shows its message again,
 //! and nothing that the gateway says of a message rests on the spool alone.
 
+mod rounds;
+
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use embermesh_api::{Delivery, MAX_LIFETIME};
 use embermesh_bundle::{Class, MessageId};
 
+use self::rounds::Rounds;
 use super::exports::name_of_whole;
 use super::{Agent, expired};
 use crate::bp::millis;
@@ -21,7 +24,7 @@ struct Cached {
     /// Its bundles so far, and how many of them have still to be passed on.
     names: Vec<Digest>,
     unsent: usize,
-    /// How much of its body they have.
+    /// How much of its body they have, or have had in this round.
     bytes: u64,
 }
 
@@ -31,6 +34,7 @@ pub(super) struct Cache {
     ending: BTreeSet<(u64, MessageId)>,
     /// The messages that wait for each bundle. Another gateway can send one bundle in several.
     waiting: HashMap<Digest, Vec<MessageId>>,
+    rounds: HashMap<MessageId, Rounds>,
     passed_on: BTreeSet<MessageId>,
     listed_tasks: BTreeSet<MessageId>,
     /// Those of which the next node may have something, and until when the node may still ask about them.
@@ -76,6 +80,7 @@ impl Cache {
         let cached = self.messages.remove(&id)?;
         self.ending.remove(&(cached.ends_ms, id));
         self.passed_on.remove(&id);
+        self.rounds.remove(&id);
         for name in &cached.names {
             if let Some(others) = self.waiting.get_mut(name) {
                 others.retain(|&other| other != id);

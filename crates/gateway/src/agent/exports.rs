@@ -46,7 +46,11 @@ impl Agent {
         if is_known {
             self.cache(message, Some(name), offset + len);
         }
-        is_known
+        let later = |agent: &Self| {
+            let offsets = (offset + len..message.len).step_by(len.max(1) as usize);
+            offsets.map(|offset| agent.export_name(message, offset, len.min(message.len - offset))).collect()
+        };
+        is_known || self.pass_over(message, (name, offset + len), later)
     }
 
     /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment. Parts come in their order.

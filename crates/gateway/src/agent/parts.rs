@@ -55,7 +55,7 @@ impl Agent {
         }
         if suits {
             self.queue_part(&parcel, part.whole);
-            self.queues.release(parcel.ticket);
+            self.resume_turn(parcel.ticket);
             self.queues.release_at(part.whole, u64::MAX);
         }
         suits

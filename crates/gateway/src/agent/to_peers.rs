@@ -10,9 +10,6 @@ use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex};
 use crate::spool::{Lane, Moment, Parcel, Ticket};
 
-/// How long a peer is left alone after it refuses for lack of room, and how long the refused bundle waits.
-const PEER_REST_MS: u64 = 1_000;
-const REFUSED_RETRY_MS: u64 = 5_000;
 /// More than an export has beside its payload, with every kind of protection.
 const EXPORT_HEADER_BYTES: usize = 1_000;
 
@@ -121,18 +118,7 @@ impl Agent {
                 self.paces[peer].shorten(len, self.clock_ms);
                 self.queues.release(ticket);
             }
-            Transferred::RefusedForNow => {
-                // The peer may be refusing it until the rest have come, so it must not keep those back.
-                if self.load(ticket).is_some_and(|(_, bundle)| bundle.primary.flags.is_fragment) {
-                    // Nor does its first refusal show that the peer needs a rest.
-                    if self.queues.put_last(ticket, self.clock_ms + REFUSED_RETRY_MS) {
-                        return;
-                    }
-                } else {
-                    self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
-                }
-                self.queues.pause(Lane::Peer(peer), self.clock_ms + PEER_REST_MS);
-            }
+            Transferred::RefusedForNow => self.handle_refused_for_now(peer, ticket),
             Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),
         }
     }

@@ -53,7 +53,7 @@ pub struct Search {
     /// It sees each message as that comes.
     front: Lookout,
     backlogs: BTreeMap<Kind, Backlog>,
-    /// It goes round the inbox at a page a second, for what has ended, was withheld, or has been damaged in the spool.
+    /// It goes round the inbox at a page a second, for what has ended, was withheld, or is missing from the spool.
     patrol: Lookout,
     patrolled_at: Option<Instant>,
     has_new_tasks: bool,
@@ -69,19 +69,14 @@ impl Inbox<'_> {
             has_more |= self.catch_up(kind, position).await?;
         }
         for _ in 0..MOST_PAGES_IN_A_ROUND {
-            let mut front = self.search.front.clone();
-            for kind in self.look(&mut front, position, None).await? {
-                let (from, retry_at) = (self.search.front.clone(), self.gateway.now() + RETRY);
-                self.search.backlogs.entry(kind).or_insert(Backlog { from, retry_at, awaits_room: true });
-            }
-            self.search.front = front;
+            self.search.front = self.look_on(self.search.front.clone(), position).await?;
             if self.search.front.is_at_end() {
                 break;
             }
         }
         if self.search.patrolled_at.is_none_or(|at| self.gateway.now() - at >= RETRY) {
-            let mut patrol = std::mem::take(&mut self.search.patrol);
-            self.look(&mut patrol, position, None).await?;
+            let patrol = std::mem::take(&mut self.search.patrol);
+            let patrol = self.look_on(patrol, position).await?;
             self.exchange_news().await?;
             self.trace_tasks_under_way().await?;
             self.search.patrol = if patrol.is_at_end() { Lookout::default() } else { patrol };
@@ -148,6 +143,16 @@ impl Inbox<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Takes the next page of a lookout, and begins a backlog there for each kind that had no room.
+    async fn look_on(&mut self, from: Lookout, position: Position) -> Result<Lookout, Error> {
+        let mut lookout = from.clone();
+        for kind in self.look(&mut lookout, position, None).await? {
+            let (from, retry_at) = (from.clone(), self.gateway.now() + RETRY);
+            self.search.backlogs.entry(kind).or_insert(Backlog { from, retry_at, awaits_room: true });
+        }
+        Ok(lookout)
     }
 
     /// Takes the next page of a lookout, or `only` one kind of it. Returns the kinds that had no room.

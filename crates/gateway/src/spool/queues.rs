@@ -1,6 +1,6 @@
-//! When each spooled bundle goes next. None of this is on disk: after a start, everything is ready.
+//! When each spooled bundle goes next. After a start, everything is ready.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 
 use embermesh_bundle::{Class, NodeId};
@@ -52,7 +52,9 @@ pub struct Queues {
     expiring: BTreeSet<(u64, Ticket)>,
     lines: BTreeSet<(Digest, Ticket)>,
     paused_until_ms: HashMap<Lane, u64>,
-    put_last: HashSet<Ticket>,
+    /// Until then, a lane gives out only bundles that have not been put back.
+    resting_until_ms: HashMap<Lane, u64>,
+    refusals: HashMap<Ticket, u32>,
 }
 
 impl Queues {
@@ -88,17 +90,26 @@ impl Queues {
     }
 
     /// The same, and it also goes after those whose waits end sooner, so that they all take turns.
-    /// Returns whether this is its first time.
-    pub fn put_last(&mut self, ticket: Ticket, until_ms: u64) -> bool {
+    pub fn put_last(&mut self, ticket: Ticket, until_ms: u64) {
         self.release_at(ticket, until_ms);
         self.slots.entry(ticket).and_modify(|(slot, _)| slot.rank = PUT_BACK | until_ms);
-        self.put_last.insert(ticket)
     }
 
-    /// Ends the waits of the lane's bundles that were put back.
+    /// Returns how often it has now been refused.
+    pub fn count_refusal(&mut self, ticket: Ticket) -> u32 {
+        *self.refusals.entry(ticket).and_modify(|count| *count += 1).or_insert(1)
+    }
+
+    pub fn was_refused(&self, ticket: Ticket) -> bool {
+        self.refusals.contains_key(&ticket)
+    }
+
+    /// Ends the waits of the lane's bundles that were put back or refused.
     pub fn retry(&mut self, lane: Lane) {
         let waiting = self.waiting.iter().take_while(|&&(until_ms, _)| until_ms < u64::MAX).map(|&(_, ticket)| ticket);
-        let is_meant = |&ticket: &Ticket| self.slot(ticket).is_some_and(|it| it.lane == lane && it.rank >= PUT_BACK);
+        let is_meant = |&ticket: &Ticket| {
+            self.slot(ticket).is_some_and(|it| it.lane == lane && (it.rank >= PUT_BACK || self.was_refused(ticket)))
+        };
         waiting.filter(is_meant).collect::<Vec<_>>().into_iter().for_each(|ticket| self.release(ticket));
     }
 
@@ -136,18 +147,27 @@ impl Queues {
         self.paused_until_ms.insert(lane, until_ms);
     }
 
+    /// A pause for only those that have been put back.
+    pub fn rest(&mut self, lane: Lane, until_ms: u64) {
+        self.resting_until_ms.insert(lane, until_ms);
+    }
+
     pub fn remove(&mut self, ticket: Ticket) {
         self.set_stage(ticket, Stage::Busy);
         self.leave_line(ticket);
         self.slots.remove(&ticket);
-        self.put_last.remove(&ticket);
+        self.refusals.remove(&ticket);
     }
 
     /// The lane's next bundle, which is busy until it is released or removed.
     pub fn take(&mut self, lane: Lane) -> Option<Ticket> {
-        let (_, ticket) = self.ready_in(lane).next().filter(|_| !self.paused_until_ms.contains_key(&lane))?;
-        self.set_stage(ticket, Stage::Busy);
-        Some(ticket)
+        let (rank, ticket) = self.ready_in(lane).next()?;
+        (rank < PUT_BACK || !self.resting_until_ms.contains_key(&lane)).then(|| self.take_this(lane, ticket))?
+    }
+
+    /// The same, for any of those that are [ready](Self::ready_in).
+    pub fn take_this(&mut self, lane: Lane, ticket: Ticket) -> Option<Ticket> {
+        (!self.paused_until_ms.contains_key(&lane)).then(|| self.set_stage(ticket, Stage::Busy)).and(Some(ticket))
     }
 
     /// Each with its rank, in order.
@@ -169,6 +189,7 @@ impl Queues {
     /// Ends the waits and pauses that are over.
     pub fn advance(&mut self, clock_ms: u64) {
         self.paused_until_ms.retain(|_, until_ms| *until_ms > clock_ms);
+        self.resting_until_ms.retain(|_, until_ms| *until_ms > clock_ms);
         while let Some(&(_, ticket)) = self.waiting.first().filter(|(until_ms, _)| *until_ms <= clock_ms) {
             self.release(ticket);
         }

@@ -181,12 +181,18 @@ pub enum Record {
         created_ms: Option<u64>,
     },
     Timer(BootTimer),
+    /// A fragment or a long bundle that its peer has refused for now, and when its next turn is due.
+    Turn {
+        ticket: Ticket,
+        due_ms: u64,
+    },
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
     9 => Left(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
-    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }, 15 => Cached(parcel), 16 => Timer(timer)
+    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }, 15 => Cached(parcel), 16 => Timer(timer),
+    17 => Turn { ticket, due_ms }
 });
 
 impl Record {

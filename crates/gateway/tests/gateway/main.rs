@@ -7,6 +7,7 @@ mod forwarding;
 mod keeping;
 mod parsers;
 mod reboots;
+mod refusals;
 mod rig;
 mod second_gateway;
 mod sessions;
