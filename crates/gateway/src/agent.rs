@@ -96,6 +96,8 @@ pub struct Agent {
     cache: Cache,
     /// Bundles that the node has accepted, and that stay for a receipt or a report.
     with_the_node: HashSet<Ticket>,
+    /// Tasks that the node has reported expired, though it may never have accepted them.
+    expired_as: HashMap<Ticket, MessageId>,
     unanswered_claims: HashMap<Ticket, (Counter, Claim)>,
     placeholders: HashMap<Digest, Placeholder>,
     node_is_away: bool,
@@ -147,6 +149,7 @@ impl Agent {
             unsent_signals: BTreeMap::new(),
             cache: Cache::default(),
             with_the_node: HashSet::new(),
+            expired_as: HashMap::new(),
             unanswered_claims: HashMap::new(),
             placeholders: HashMap::new(),
             node_is_away: false,
@@ -367,7 +370,8 @@ impl Agent {
     /// The next bundle of a lane, which is busy until it is released or discarded.
     fn take(&mut self, lane: Lane) -> Option<(Parcel, Bundle)> {
         loop {
-            let ticket = self.queues.take(lane)?;
+            let is_for_a_device = matches!(lane, Lane::Mesh(_, Class::Task));
+            let ticket = if is_for_a_device { self.take_first_booked(lane) } else { self.queues.take(lane) }?;
             if self.cache.hold_back(self.whole_of(ticket), ticket) {
                 self.queues.release_at(ticket, u64::MAX);
                 continue;
@@ -478,6 +482,7 @@ impl Agent {
         name.and_then(|name| self.placeholders.remove(&name));
         self.last_reports_due_ms.remove(&ticket);
         self.with_the_node.remove(&ticket);
+        self.expired_as.remove(&ticket);
         self.unanswered_claims.remove(&ticket);
         self.unreported.remove(&ticket);
         name.into_iter().for_each(|name| self.handle_removed(ticket, name, may_have_left));

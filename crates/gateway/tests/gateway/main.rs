@@ -8,6 +8,7 @@ mod keeping;
 mod parsers;
 mod reboots;
 mod refusals;
+mod retries;
 mod rig;
 mod second_gateway;
 mod sessions;
