@@ -5,6 +5,7 @@ mod custody;
 mod exports;
 mod forwarding;
 mod keeping;
+mod lines;
 mod parsers;
 mod reboots;
 mod refusals;
