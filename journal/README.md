@@ -14,6 +14,7 @@ when the decision was made. [The manual](../docs) describes it as it is. [bugs/]
 - [Checking the promises of 0.5.0 together](check-of-0.5.0.md)
 - [Checking the promises of 0.7.0](check-of-0.7.0.md)
 - [The collapse under several hubs](collapse-under-several-hubs.md)
+- [Keeping what has been learnt on rough ground](rough-ground.md)
 - [Custody at every hop, or only where the path breaks](custody-where.md)
 - [A doubt is not final](doubt-is-not-final.md)
 - [A file should not start again when its route changes](files-that-restart.md)

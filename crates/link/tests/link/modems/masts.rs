@@ -54,6 +54,12 @@ fn a_truck_that_drives_off_is_given_up_in_seconds_unless_it_had_stood_on_a_busy_
     }
 }
 
+#[test]
+#[should_panic(expected = "it is given up late")]
+fn a_truck_that_drives_off_from_a_busy_channel_is_given_up_in_time_for_another_way() {
+    assert!(partings_s(under_a_truck(0.0, FOREVER, true)).iter().all(|&at| at < 30.0), "it is given up late");
+}
+
 /// The joins that a sensor sends in an hour, if it hears a truck that does not hear it.
 fn sent_beside_a_deaf_truck(hops: Option<u64>) -> usize {
     let mut mesh = Mesh::new(1);
