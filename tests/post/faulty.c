@@ -1,6 +1,6 @@
 /* Preloaded into a command, this kills it or fails a call at its Nth change to a disk, or has a sector fail.
  *
- * KILL_AT=N, INTERRUPT_AT=N and FAIL_AT=N choose the change.
+ * KILL_AT=N, INTERRUPT_AT=N, HANG_UP_AT=N and FAIL_AT=N choose the change.
  * A read of the first sector of a file whose path has BAD_SECTOR_IN fails. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -24,6 +24,8 @@ static int fails(void) {
     if (is_at("KILL_AT", count)) raise(SIGKILL);
     if (is_at("INTERRUPT_AT", count) && raise(SIGINT) == 0)
         for (;;) pause();
+    /* The pause gives a handler time to act. */
+    if (is_at("HANG_UP_AT", count) && raise(SIGHUP) == 0) sleep(2);
     return is_at("FAIL_AT", count) && (errno = EIO);
 }
 

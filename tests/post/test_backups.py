@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from playwright.sync_api import Page, expect
-from rig import Rig, eventually, next_entries
+from rig import BINARY, Rig, eventually, next_entries
 from test_console import log_in, state_of
 from test_history import MEMBERS, read, remembered
 from test_season import ask, offline
@@ -92,6 +92,8 @@ def test_a_restore_that_stops_at_any_write_is_whole_undone_or_refused_and_a_repe
         """Returns whether the post would refuse to run."""
         found = [files_in(it) for it in folders]
         assert found in (old, new) or "restore was stopped half way" in offline(rig, "check").stderr
+        # A node that ran now would accept messages, which the repeat would replace.
+        assert found in (old, new) or (folders[0] / "restoring/old").exists()
         return found not in (old, new)
 
     refusals = 0
@@ -138,6 +140,15 @@ def test_a_backup_that_stops_at_any_write_is_whole_or_absent_and_leaves_no_draft
         shutil.rmtree(stick)
         stick.mkdir()
     assert step > 20 and faulty("restore", "stick/killed", "--replace=data,post").returncode == 0
+
+
+@pytest.mark.usefixtures("faulty")
+def test_a_backup_under_nohup_outlasts_its_terminal(rig: Rig) -> None:
+    used_post(rig)
+    command = ["nohup", BINARY, "post", "backup", "backup", "--settings", rig.home(1) / "node.toml"]
+    environment = rig.environment | {"LD_PRELOAD": str(rig.folder / "faulty.so"), "HANG_UP_AT": "10"}
+    done = subprocess.run(command, cwd=rig.folder, env=environment, capture_output=True, text=True, check=False)
+    assert done.returncode == 0 and (rig.folder / "backup/manifest.json").exists(), done.stderr
 
 
 def test_a_refused_restore_leaves_nothing(rig: Rig) -> None:

@@ -36,7 +36,8 @@ pub fn back_up(args: &Args) -> Result<ExitCode> {
     let name = args.folder.display();
     let back_up = |folders: Folders| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+        // To catch a hang-up would undo `nohup`.
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate()];
         let signals = runtime.block_on(async { kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>() })?;
         let draft = Arc::new(folders.begin_backup(&args.folder)?);
         for (path, failure) in &draft.leftovers {

@@ -43,7 +43,8 @@ impl Folders<'_> {
         to_fill.iter().try_for_each(|(half, swap)| swap.finish_stage(self.owner_of(*half, &manifest)))?;
         // Neither folder is new while the post could still run on the other's old store.
         to_fill.iter().try_for_each(|(_, swap)| swap.begin())?;
-        to_fill.iter().try_for_each(|(_, swap)| swap.finish())?;
+        // The node's store goes last, or it could accept messages that the repeat of a stopped restore would replace.
+        to_fill.iter().rev().try_for_each(|(_, swap)| swap.finish())?;
         Ok((restored, manifest))
     }
 
