@@ -1091,3 +1091,11 @@ The tables leave out these changes.
 | 5040001846, 5060000805, 5060002190, 5060003345, 5060004249, 5060007957, `radios::nor_is_it_ever_for_long` and the LoRa camp of 12 | They are played again, or for the first time, and are expected to fail. |
 | Four tests of the MQTT bridge raised an alert, had no consumer of alarms, and ended by demanding no fault. | An alarm that reaches nobody for 30 s is now a fault. Each calls `acknowledge_alerts` first, and still demands no fault. |
 | Two tests in `ports.rs` demanded that a store full of readings refuses a service's alert. | That kept a fire from the post that pages. They demand it of a service's file now, that its alert passes, and that its alerts still stop before the application's do. |
+
+### The checks of doubts and restores, read by a second reader, a model
+
+| check | verdict |
+| --- | --- |
+| `test_slow_questions_clear_a_doubt_at_most_timings`, in place of seed 10000000404's own timing | **Stricter on the whole, and looser by one symptom.** The reader played all 120 timings. 0.7.0 fails at 13, each with a doubt that stays. The code of the day fails at 12: 8 with that doubt, and 4 with "messages still on air", which 0.7.0 shows at none. The one of those that was traced is a late control message at 1%, and no loop. The test adds both kinds up, so it would let all 13 be of the new kind. The seed's own timing passes again, and nothing demands that. |
+| `test_season.py`: after a restore, over 100 messages are `in_doubt` and none is unread, where over 100 were unread | **As exact, but of a weaker product.** It still shows that the messages survive, and it now also fails if one would be served unasked. It no longer shows that they can be delivered, since it settles none. On real processes a record settled 100,000 such messages, and 5,559 in a full store, and each was served once. |
+| `restored-post-runs-an-old-task-after-a-newer.py` accepts a named wait, where the finder's script demanded a skip | **Looser.** It is as strict about the order, and failed on 0.7.0 twice in two runs. But it passes where later tasks wait for an operator, which the original did not. **The claim is true of the device, and not of this script's post.** Without trusting clocks, the device cannot tell this history from one in which "land" came from an earlier lost disk, and there a skip would drop the newer task. But this script's backup is of a disk that had never been lost, so its post could tell, as [the design](backups-and-retirement.md#the-mark-of-a-backup) admits. The wait is thus a choice here, and no limit. It also costs the other history: on real processes, 0.7.0 ran that newer task at once, and it now waits to be cancelled. |
