@@ -233,9 +233,9 @@ def test_a_folder_that_hangs_is_a_fault_and_keeps_no_fire_from_anybody(rig: Rig,
     assert at_post(rig, "add-rule", "temp_c > 60").returncode == 0
     hung.touch()
     try:
-        for text, kind in [("first fire", "alert"), ("second fire", "alert"), ("temp_c=300", "reading")]:
+        for fire in Outgoing(1, "first fire", "alert"), Outgoing(1, "second fire", "alert"), Outgoing(1, "temp_c=300"):
             before = {alarm["id"] for alarm in server.taken()}
-            sensor.send(Outgoing(1, text, kind))
+            sensor.send(fire)
             eventually(lambda before=before: {alarm["id"] for alarm in server.taken()} - before)
         eventually(lambda: "does not end" in troubles(post))
     finally:

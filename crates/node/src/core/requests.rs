@@ -7,7 +7,7 @@ use embermesh_wire::control::Control;
 use super::Core;
 use crate::flight_plan;
 use crate::log::Shown;
-use crate::outbox::{groups, holding};
+use crate::outbox::{groups, holding, ports};
 
 impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
@@ -150,9 +150,9 @@ impl Core {
         request: PortRequest,
     ) -> Result<Option<Reply>, Refusal> {
         match request {
-            PortRequest::Send(message) => self.source().send_on_port(port, &message)?,
+            PortRequest::Send(message) => ports::send_on_port(&mut self.source(), port, &message)?,
             PortRequest::Acknowledge(messages) => self.destination().acknowledge_on_port(port, &messages)?,
-            PortRequest::Backlog => return Ok(Some(Reply::PortBacklog(self.source().backlog_on_port(port)))),
+            PortRequest::Backlog => return Ok(Some(Reply::PortBacklog(ports::backlog_on_port(&self.source(), port)))),
             PortRequest::Receive { max_messages, waits } => {
                 self.destination().receive_on_port(port, id, max_messages, waits);
                 return Ok(None);

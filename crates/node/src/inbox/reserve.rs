@@ -11,6 +11,7 @@ use embermesh_wire::piece::{Piece, Retried, Span, messages_of};
 
 use super::books::arrivals::{Arriving, FileWait, Need, pieces_here};
 use super::border::Destination;
+use super::turns::awaited::{is_behind_a_file, note_file_wait};
 use crate::flow::{Proof, every_epoch_of};
 use crate::room::{Arrival, Placement};
 
@@ -40,11 +41,11 @@ impl Destination<'_> {
         // Nor does one whose lifetime is over need room.
         let awaited = awaited.filter(|span| u64::from(span.ends_in_s) * 1000 > age.least);
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
-        let is_behind_a_file = piece.head.order.as_ref().is_some_and(|it| self.clerk.is_behind_a_file(id, &it.after));
+        let is_behind_a_file = piece.head.order.as_ref().is_some_and(|it| is_behind_a_file(&self.clerk, id, &it.after));
         if let Some(mark) = AfterFile::of(&piece.head).filter(|_| id.class == Class::Task) {
             let left_ms = (u64::from(AfterFile::wait_s(&piece.head)) * 1000).saturating_sub(age.least);
             let until = self.clerk.io.now() + Duration::from_millis(left_ms);
-            self.clerk.note_file_wait(key, FileWait { file: mark.file_id(id), until });
+            note_file_wait(&mut self.clerk, key, FileWait { file: mark.file_id(id), until });
         }
         if pieces == 1 && largest_awaited == 0 && !is_doubtful && !is_behind_a_doubt && !is_behind_a_file {
             return Ok(());

@@ -3,40 +3,22 @@
 //! Their device's notice still comes back, but it speaks of pieces, and only a task's first piece is its id. So the issuer
 //! asks the device to name the tasks. It need not know of its loss, since a restore can look like a restart.
 
-use std::time::Duration;
-
 use embermesh_api::{Outcome, Report, Warning};
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges};
-use embermesh_vault::{NoRoom, Permit};
+use embermesh_vault::NoRoom;
 use embermesh_wire::control::Control;
 use embermesh_wire::{MOST_RANGES, Tally};
 
+use super::Reporter;
 use super::reports::PER_BATCH;
-use super::{Outbox, Reporter, Source};
 
 /// More than an issuer may have open for one device.
 const MOST_NAMED: usize = 1 << 14;
-/// Time for a neighbour, or the post's own folder, to bring back a cancellation that a backup lacks.
-const CATCHES_UP_FOR: Duration = Duration::from_secs(20);
 
 impl Outbox {
     /// For any device.
     pub fn awaited_tasks_of_all(&self) -> impl Iterator<Item = MessageId> {
         self.fates.awaited_samples().filter(|id| id.flow.class == Class::Task)
-    }
-}
-
-impl Source<'_> {
-    pub fn recover_from_backup(&mut self, permit: &Permit) {
-        let Outbox { reports, fates, lineage, .. } = self.outbox;
-        reports.handle_restore(permit, fates, lineage, &mut self.io);
-        reports.catches_up_until = self.io.now() + CATCHES_UP_FOR;
-    }
-
-    /// Until when a flow must not be sent, since its tasks may have been cancelled after the backup.
-    pub fn withholds_until(&self, id: FlowId) -> Option<Instant> {
-        let may_be_cancelled = id.class == Class::Task && id.source == self.io.me && id.epoch != self.io.epoch;
-        Some(self.outbox.reports.catches_up_until).filter(|&until| may_be_cancelled && self.io.now() < until)
     }
 }
 

@@ -28,7 +28,7 @@ mod outcomes;
 mod overdue;
 mod packers;
 pub mod part;
-mod ports;
+pub mod ports;
 mod posts;
 mod predecessors;
 mod questions;

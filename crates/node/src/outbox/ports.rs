@@ -17,58 +17,56 @@ use crate::flow::{Flow, flows_to};
 /// A destination that is gone, or takes nothing, may have one part in so many of a port's share.
 const DESTINATIONS_PER_SHARE: u64 = 4;
 
-impl Source<'_> {
-    pub fn send_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<(), Refusal> {
-        let draft = self.draft_on_port(port, message)?;
-        self.send_unreported(draft, &message.body).map(drop)
-    }
+pub fn send_on_port(source: &mut Source, port: Port, message: &PortSubmission) -> Result<(), Refusal> {
+    let draft = draft_on_port(source, port, message)?;
+    source.send_unreported(draft, &message.body).map(drop)
+}
 
-    pub fn draft_on_port(&mut self, port: Port, message: &PortSubmission) -> Result<Draft, Refusal> {
-        let (&PortSubmission { to, class, lifetime, is_mirrored, .. }, len) = (message, message.body.len() as u64);
-        if !Port::carries(class) || to == NodeId::ANY_POST {
-            return Err(Refusal::NotForPorts);
-        }
-        self.check_address(to, class, len.min(MAX_PORT_MESSAGE_BYTES))?;
-        if len > MAX_PORT_MESSAGE_BYTES {
-            return Err(Refusal::TooLarge { limit_bytes: MAX_PORT_MESSAGE_BYTES });
-        }
-        check_lifetime(lifetime)?;
-        self.admit_on_port(port, to, class, len)?;
-        let flow = FlowId { destination: to, source: self.io.me, class, epoch: epoch_of(self.io.epoch, port) };
-        let id = MessageId { flow, seq: self.outbox.numbers.next_seq(flow) };
-        let mut draft = self.number(id, IdSource::Next, lifetime, len);
-        draft.head.extensions.push(Extension::naming(port));
-        // A date only serves to put a message in doubt.
-        draft.head.accepted_s = None;
-        if !is_mirrored {
-            draft.mirrors = 0;
-        }
-        Ok(draft)
+pub fn draft_on_port(source: &mut Source, port: Port, message: &PortSubmission) -> Result<Draft, Refusal> {
+    let (&PortSubmission { to, class, lifetime, is_mirrored, .. }, len) = (message, message.body.len() as u64);
+    if !Port::carries(class) || to == NodeId::ANY_POST {
+        return Err(Refusal::NotForPorts);
     }
+    source.check_address(to, class, len.min(MAX_PORT_MESSAGE_BYTES))?;
+    if len > MAX_PORT_MESSAGE_BYTES {
+        return Err(Refusal::TooLarge { limit_bytes: MAX_PORT_MESSAGE_BYTES });
+    }
+    check_lifetime(lifetime)?;
+    admit_on_port(source, port, to, class, len)?;
+    let flow = FlowId { destination: to, source: source.io.me, class, epoch: epoch_of(source.io.epoch, port) };
+    let id = MessageId { flow, seq: source.outbox.numbers.next_seq(flow) };
+    let mut draft = source.number(id, IdSource::Next, lifetime, len);
+    draft.head.extensions.push(Extension::naming(port));
+    // A date only serves to put a message in doubt.
+    draft.head.accepted_s = None;
+    if !is_mirrored {
+        draft.mirrors = 0;
+    }
+    Ok(draft)
+}
 
-    /// How many of this node's messages on the port each destination has yet to acknowledge.
-    pub fn backlog_on_port(&self, port: Port) -> BTreeMap<NodeId, u64> {
-        let mut backlog = BTreeMap::new();
-        for (id, flow) in sent_on(port, self.io.me, self.io.flows.iter()) {
-            *backlog.entry(id.destination).or_default() += flow.all().filter(|held| held.is_first).count() as u64;
-        }
-        backlog
+/// How many of this node's messages on the port each destination has yet to acknowledge.
+pub fn backlog_on_port(source: &Source, port: Port) -> BTreeMap<NodeId, u64> {
+    let mut backlog = BTreeMap::new();
+    for (id, flow) in sent_on(port, source.io.me, source.io.flows.iter()) {
+        *backlog.entry(id.destination).or_default() += flow.all().filter(|held| held.is_first).count() as u64;
     }
+    backlog
+}
 
-    /// Files that are stuck on their way to a node leave room for an alert to it.
-    fn admit_on_port(&mut self, port: Port, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
-        let (for_all, bytes) = (self.io.flows.census().own_bytes_on(port), stored_bytes(len, 0));
-        let flows = self.io.flows.range(flows_to(to)).filter(|(id, _)| id.class == class || class == Class::Bulk);
-        let for_it: u64 = sent_on(port, self.io.me, flows).map(|(_, flow)| flow.bytes()).sum();
-        let room = self.room();
-        if room.fills_port_share(for_all) || room.fills_port_share(DESTINATIONS_PER_SHARE * for_it) {
-            return Err(Refusal::PortFull);
-        }
-        if room.fits_on_port(class, bytes).is_err() {
-            self.clearing().evict_spares(bytes);
-        }
-        self.room().fits_on_port(class, bytes).map_err(|full| self.room().refusal_for(full, len))
+/// Files that are stuck on their way to a node leave room for an alert to it.
+fn admit_on_port(source: &mut Source, port: Port, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
+    let (for_all, bytes) = (source.io.flows.census().own_bytes_on(port), stored_bytes(len, 0));
+    let flows = source.io.flows.range(flows_to(to)).filter(|(id, _)| id.class == class || class == Class::Bulk);
+    let for_it: u64 = sent_on(port, source.io.me, flows).map(|(_, flow)| flow.bytes()).sum();
+    let room = source.room();
+    if room.fills_port_share(for_all) || room.fills_port_share(DESTINATIONS_PER_SHARE * for_it) {
+        return Err(Refusal::PortFull);
     }
+    if room.fits_on_port(class, bytes).is_err() {
+        source.clearing().evict_spares(bytes);
+    }
+    source.room().fits_on_port(class, bytes).map_err(|full| source.room().refusal_for(full, len))
 }
 
 fn sent_on<'a>(

@@ -1,6 +1,8 @@
 //! The outbox at work. Here are the calls that it only passes on to one of its parts.
 
-use embermesh_bundle::{Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Ranges};
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Ranges};
 use embermesh_vault::{NoteSlot, Permit, Vault};
 use embermesh_wire::Checkup;
 
@@ -13,6 +15,9 @@ use crate::log::LogNote;
 use crate::room::{Clearing, Room};
 use embermesh_api::{Gauges, HealthReport, Posts, Read, Reader, Refusal, RequestId, Watch};
 use embermesh_wire::control::{Control, Holdup};
+
+/// Time for a neighbour, or the post's own folder, to bring back a cancellation that a backup lacks.
+const CATCHES_UP_FOR: Duration = Duration::from_secs(20);
 
 /// The outbox with what it is lent for one call.
 pub struct Source<'a> {
@@ -158,6 +163,18 @@ impl<'a> Source<'a> {
 
     pub fn take_health_reports(&mut self) -> Vec<HealthReport> {
         self.outbox.checkups.take_health_reports(&self.io)
+    }
+
+    pub fn recover_from_backup(&mut self, permit: &Permit) {
+        let Outbox { reports, fates, lineage, .. } = self.outbox;
+        reports.handle_restore(permit, fates, lineage, &mut self.io);
+        reports.catches_up_until = self.io.now() + CATCHES_UP_FOR;
+    }
+
+    /// Until when a flow must not be sent, since its tasks may have been cancelled after the backup.
+    pub fn withholds_until(&self, id: FlowId) -> Option<Instant> {
+        let may_be_cancelled = id.class == Class::Task && id.source == self.io.me && id.epoch != self.io.epoch;
+        Some(self.outbox.reports.catches_up_until).filter(|&until| may_be_cancelled && self.io.now() < until)
     }
 }
 

@@ -11,6 +11,7 @@ use embermesh_trust::Ruling;
 use embermesh_wire::piece::Extension;
 
 use super::mesh::Mesh;
+use crate::outbox::ports::draft_on_port;
 
 const PORT: Port = Port::new(200).unwrap();
 const LIFETIME: Duration = Duration::from_secs(86_400);
@@ -38,7 +39,7 @@ fn what_a_destination_cannot_understand_waits_and_holds_up_none_of_the_applicati
     assert_eq!(Extension::naming(PORT).kind % 2, 1);
     let stuck = [(); 12].map(|()| {
         let mut source = mesh.core(3).source();
-        let mut draft = source.draft_on_port(PORT, &for_the_post()).unwrap();
+        let mut draft = draft_on_port(&mut source, PORT, &for_the_post()).unwrap();
         draft.head.extensions.push(Extension { kind: 999, value: Vec::new() });
         source.send_unreported(draft, &for_the_post().body).unwrap()
     });

@@ -39,27 +39,25 @@ pub(super) fn wait_for_file(clerk: &mut Clerk, id: FlowId, task: &Held, claim: &
     }
     let left_ms = (u64::from(claim.file_wait_s) * 1000).saturating_sub(clerk.io.proven_age_ms(id.class, task));
     let until = clerk.io.now() + Duration::from_millis(left_ms);
-    clerk.note_file_wait(MessageId { flow: id, seq: task.seq }, FileWait { file, until });
+    note_file_wait(clerk, MessageId { flow: id, seq: task.seq }, FileWait { file, until });
     (left_ms > 0).then_some(Turn::Waits(Some(until)))
 }
 
-impl Clerk<'_> {
-    /// Only a flow's first wait is kept. Whatever stands behind a later one stands behind that too.
-    pub fn note_file_wait(&mut self, task: MessageId, wait: FileWait) {
-        let mut waits = std::mem::take(&mut self.books.arrivals.file_waits);
-        if !waits.range(messages_of(task.flow)).any(|(&other, its)| other < task && goes_on(self, other, its)) {
-            waits.retain(|&other, its| other.flow != task.flow && goes_on(self, other, its));
-            waits.insert(task, wait);
-        }
-        self.books.arrivals.file_waits = waits;
+/// Only a flow's first wait is kept. Whatever stands behind a later one stands behind that too.
+pub fn note_file_wait(clerk: &mut Clerk, task: MessageId, wait: FileWait) {
+    let mut waits = std::mem::take(&mut clerk.books.arrivals.file_waits);
+    if !waits.range(messages_of(task.flow)).any(|(&other, its)| other < task && goes_on(clerk, other, its)) {
+        waits.retain(|&other, its| other.flow != task.flow && goes_on(clerk, other, its));
+        waits.insert(task, wait);
     }
+    clerk.books.arrivals.file_waits = waits;
+}
 
-    /// Whether a task of the flow `id` lists one whose file has yet to come.
-    pub fn is_behind_a_file(&self, id: FlowId, after: &[Span]) -> bool {
-        let is_listed =
-            |task: &MessageId| after.iter().any(|it| it.flow(id) == task.flow && it.pieces().contains(&task.seq));
-        self.books.arrivals.file_waits.iter().any(|(task, wait)| is_listed(task) && goes_on(self, *task, wait))
-    }
+/// Whether a task of the flow `id` lists one whose file has yet to come.
+pub fn is_behind_a_file(clerk: &Clerk, id: FlowId, after: &[Span]) -> bool {
+    let is_listed =
+        |task: &MessageId| after.iter().any(|it| it.flow(id) == task.flow && it.pieces().contains(&task.seq));
+    clerk.books.arrivals.file_waits.iter().any(|(task, wait)| is_listed(task) && goes_on(clerk, *task, wait))
 }
 
 fn goes_on(clerk: &Clerk, task: MessageId, wait: &FileWait) -> bool {

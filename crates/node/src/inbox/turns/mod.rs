@@ -1,7 +1,7 @@
 //! Task order. Each task lists the earlier ones whose outcome its issuer did not know, and runs when each of those
 //! has its place in the inbox, as a message or as skipped. No timer ends the wait for one that is alive.
 
-mod awaited;
+pub mod awaited;
 mod blockers;
 pub mod called_off;
 pub mod errands;
