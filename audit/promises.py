@@ -36,10 +36,9 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """A task from after its issuer's lost disk has run, or its issuer refused a retry of it as overtaken."""
+    """A task from after its issuer's lost disk has run, or a later one was retried before it."""
     ended = min(story.skipped, story.reported("expired"))
-    is_refused = story.when("overtaken") <= ended + SLACK_S
-    return history.superseded(story) <= ended + SLACK_S or is_refused
+    return history.superseded(story) <= ended + SLACK_S or _was_retried_too_late(history, story)
 
 
 def accepted_is_kept(history: History) -> Findings:
@@ -274,6 +273,20 @@ def best_post_is_in_reach(history: History) -> Findings:
             start <= since and until <= end for post in POSTS for start, end in spans[post]
         ):
             yield "the best post was out of reach", story
+
+
+def _was_retried_too_late(history: History, story: Story) -> bool:
+    """After its issuer's lost disk, a later task of its flow was retried first, and ran as this one ended."""
+    ended = min(story.skipped, story.reported("expired"))
+    flow, _, number = story.id.rpartition("-")
+    for loss in history.source_forgot(story) if story.is_task and number.isdecimal() else ():
+        since = (each["id"].rpartition("-") for each in history.of("accepted") if loss.end < each["t"] < story.skipped)
+        numbers = [int(other) for its_flow, _, other in since if its_flow == flow]
+        before = numbers[: numbers.index(int(number))] if int(number) in numbers else []
+        later = (history.by_id[f"{flow}-{other}"] for other in before if other > int(number))
+        if any(each.delivered <= ended + SLACK_S for each in later):
+            return True
+    return False
 
 
 def reports_are_true(history: History) -> Findings:

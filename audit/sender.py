@@ -162,12 +162,6 @@ class Sender:
                     note("accepted", key=message.key, tried=tried, **result)
                     continue
                 problem = result["refused"]
-                if problem["cause"] == "overtaken":
-                    # An earlier try may have been accepted, and the id is reported either way.
-                    message.id = problem["detail"]["id"]
-                    note("accepted", key=message.key, tried=tried, id=message.id)
-                    note("overtaken", id=message.id)
-                    continue
                 if problem["cause"] == "booking_lapsed" and not message.may_be_accepted:
                     message.booking = None
                     again.append(message)

@@ -186,7 +186,7 @@ class Checks(unittest.TestCase):
         taken = event(42, "misuse", POST, due="wrong_booking", cause=None, retry=False)
         self.assertEqual(findings([*losses, taken], []), {"not refused as wrong_booking"})
 
-    def test_only_a_refused_retry_excuses_an_early_end(self) -> None:
+    def test_only_a_later_retry_that_has_run_excuses_an_early_end(self) -> None:
         earlier, later = "flow-1", "flow-2"
         given_up = [
             *sent(50, earlier, "task"),
@@ -197,8 +197,8 @@ class Checks(unittest.TestCase):
             event(56, "skipped", SENSOR, id=earlier),
             report(57, earlier, "expired"),
         ]
-        self.assertNotIn("expired early", findings([*given_up, event(55, "overtaken", POST, id=earlier)], []))
-        self.assertIn("expired early", findings([*given_up, delivered(56, later)], []))
+        self.assertNotIn("expired early", findings([*given_up, delivered(56, later)], []))
+        self.assertIn("expired early", findings(given_up, []))
 
     def test_no_task_passes_one_that_is_in_doubt(self) -> None:
         doubt = [

@@ -1086,7 +1086,6 @@ The tables leave out these changes.
 
 | check | change |
 | --- | --- |
-| `bookings::tasks_that_are_retried_in_any_order_after_a_lost_disk_run_in_their_first` | With a power cut between the retries, it demanded that all three run. A restarted issuer cannot tell that the later one has not left, so it now demands that the earlier is refused as `overtaken`, and that all that were accepted run in order. **Looser** in that one of its four ways. |
 | Seed 10000000404 had to pass at its own timing. | It passed by luck: 13 of its 120 timings fail on 0.7.0, and 13 with doubts reported after asking, its own now among them. The seed is listed, and `test_slow_questions_clear_a_doubt_at_most_timings` demands that at most 13 fail. **Looser** at that timing, and by one symptom: two of the 13 now leave messages on air. Stricter at the other 119, which no test played. |
 | 5040001846, 5060000805, 5060002190, 5060003345, 5060004249, 5060007957, `radios::nor_is_it_ever_for_long` and the LoRa camp of 12 | They are played again, or for the first time, and are expected to fail. |
 | Four tests of the MQTT bridge raised an alert, had no consumer of alarms, and ended by demanding no fault. | An alarm that reaches nobody for 30 s is now a fault. Each calls `acknowledge_alerts` first, and still demands no fault. |

@@ -13,7 +13,7 @@ The issuer is the one party that has lost its memory. The device knows what it h
 
 ## Options
 
-These were reasoned through, and only the last was built.
+These were reasoned through, and only the last was built. It ran a task twice.
 
 | option | fault |
 | --- | --- |
@@ -94,7 +94,7 @@ and so in doubt at any destination that has ever lost a disk. `Moved` is no long
 
 **Test.** `a_retry_does_not_run_after_a_newer_task_though_its_issuers_restore_left_no_trace`.
 
-## An overtaken retry is refused (0.8.0)
+## Refusing an overtaken retry was tried, and undone
 
 A node must not accept a live task and then skip it. These were reasoned through, and only the last was built.
 
@@ -104,6 +104,6 @@ A node must not accept a live task and then skip it. These were reasoned through
 | Refuse it as `booking_lapsed`, so that clients book again by themselves | That says that it was never sent. After such a restore it would run twice. |
 | Refuse it for now, ask the device, and then say `booking_lapsed` | It is safe and needs no new cause, but holds up the caller for as long as the device is away. A task that a lost disk had cancelled would run. |
 | Refuse it, and send nothing | The caller never learns whether an earlier try ran. |
-| **Refuse it as `overtaken`, and ask the device as for a cancellation** | The caller must send it again itself. |
+| Refuse it as `overtaken`, and ask the device as for a cancellation | A program that takes any refusal for "not accepted" sends it again, though it may have run. The cancellation also ends a first try that is waiting in its place. |
 
 [The bug's entry](bugs/overtaken-retry-is-accepted-and-skipped.md) has the rest.

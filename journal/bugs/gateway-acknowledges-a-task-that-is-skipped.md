@@ -5,8 +5,7 @@
   first task expired meanwhile. The other source's task was acknowledged, and never ran.
 - **Cause.** The gateway submitted by arrival, so a task that was booked after the restart passed its own retry. It then took any
   answer or report for the node's acceptance.
-- **Fix.** Tasks for a device go in the order of their bookings, and those with none go last. `overtaken` is no acceptance. After
-  `expired` the gateway books again under the task's key. The same id then shows that the node had accepted the task, which must not
-  go again, since it may have been cancelled. A new id shows that it had not.
+- **Fix.** Tasks for a device go in the order of their bookings, and those with none go last.
 - **Test.** `retries` in `crates/gateway/tests`, and `apps/gateway-acknowledges-a-task-that-is-skipped.py`.
-- **Cost.** An overtaken task and those behind it wait for the device's word.
+- **Cost.** None.
+- **Left.** Another program at the gateway's node can still overtake its retry, as [any retry](overtaken-retry-is-accepted-and-skipped.md) can be.

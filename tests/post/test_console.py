@@ -92,6 +92,7 @@ def on_map(page, across, down):
 def painted(page, colour):
     """The left and right ends of all that the map has in one colour, as parts of its width."""
     script = """(canvas, [r, g, b]) => {
+      if (!canvas.width || !canvas.height) return [];  // It has yet to be laid out.
       const { data, width } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
       const xs = [];
       for (let i = 0; i < data.length; i += 4) {

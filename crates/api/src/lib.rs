@@ -419,10 +419,6 @@ pub enum Refusal {
     WrongBooking,
     #[error("that booking was never used, and no longer can be; book the message again")]
     BookingLapsed,
-    #[error(
-        "a newer task for that device has gone ahead, so this retry is not sent; the report on {id} will say whether an earlier try ran"
-    )]
-    Overtaken { id: MessageId },
     #[error("that node is not on this post's roster; if it was enrolled since, publish its announcement")]
     UnknownNode,
     #[error("that node is revoked; if it has a successor, publish that one's announcement")]

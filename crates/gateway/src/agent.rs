@@ -98,8 +98,6 @@ pub struct Agent {
     cache: Cache,
     /// Bundles that the node has accepted, and that stay for a receipt or a report.
     with_the_node: HashSet<Ticket>,
-    /// Tasks that the node has reported expired, though it may never have accepted them.
-    expired_as: HashMap<Ticket, MessageId>,
     unanswered_claims: HashMap<Ticket, (Counter, Claim)>,
     placeholders: HashMap<Digest, Placeholder>,
     node_is_away: bool,
@@ -153,7 +151,6 @@ impl Agent {
             unsent_signals: BTreeMap::new(),
             cache: Cache::default(),
             with_the_node: HashSet::new(),
-            expired_as: HashMap::new(),
             unanswered_claims: HashMap::new(),
             placeholders: HashMap::new(),
             node_is_away: false,
@@ -493,7 +490,6 @@ impl Agent {
         name.and_then(|name| self.placeholders.remove(&name));
         self.last_reports_due_ms.remove(&ticket);
         self.with_the_node.remove(&ticket);
-        self.expired_as.remove(&ticket);
         self.unanswered_claims.remove(&ticket);
         self.unreported.remove(&ticket);
         name.into_iter().for_each(|name| self.handle_removed(ticket, name, may_have_left));

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use embermesh_api::{Accepted, Claim, Outcome, Read, Reader, Report, Submission, TaskResult};
-use embermesh_bundle::Class;
 use embermesh_client::{Client, Error, Recorder};
 use embermesh_daemon::Fault;
 use tokio::sync::Mutex;
@@ -107,9 +106,6 @@ impl Application<'_> {
         });
         let ends: Vec<_> = ends.collect();
         self.gateway.with(|agent| {
-            // The repeat of a task that was overtaken must not pass for its acceptance.
-            let is_skipped = |it: &&Report| it.id.flow.class == Class::Task && it.outcome == Outcome::Expired;
-            ends.iter().filter(is_skipped).for_each(|report| _ = agent.handle_report(report));
             agent.submitted(tickets.into_iter().zip(results.into_iter().map(|result| result.map(|it| it.id))));
             ends.iter().for_each(|report| _ = agent.handle_report(report));
         });

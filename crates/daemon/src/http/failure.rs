@@ -61,7 +61,7 @@ impl From<Refusal> for Failure {
             _ if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Refusal::NotAnIssuer | Refusal::NotAPlanner | Refusal::ForeignDecree => StatusCode::FORBIDDEN,
-            Refusal::NotOwner { .. } | Refusal::Overtaken { .. } => StatusCode::CONFLICT,
+            Refusal::NotOwner { .. } => StatusCode::CONFLICT,
             Refusal::KeyInUse { .. } | Refusal::WrongBooking | Refusal::BookingLapsed => StatusCode::CONFLICT,
             Refusal::UnknownMessage => StatusCode::NOT_FOUND,
             _ => StatusCode::BAD_REQUEST,

@@ -45,15 +45,7 @@ impl Agent {
             // The key finds what 0.2.0 submitted. Only a task's is worth the node's room, in case the spool is restored.
             envelope.key.take_if(|_| envelope.class != Class::Task);
             if envelope.booking.is_none() {
-                let answer = answers.next().expect("each has an answer");
-                // The node keeps a key only for what it has accepted, so this one was cancelled or ran out of time.
-                if let Some(&id) =
-                    self.expired_as.get(&ticket).filter(|&&id| answer.as_ref().is_ok_and(|it| it.id == id))
-                {
-                    self.complete(ticket, Some(id)).then(|| self.handle_report(&Report::new(id, Outcome::Expired)));
-                    return false;
-                }
-                let kept = answer.and_then(|booking| {
+                let kept = answers.next().expect("each has an answer").and_then(|booking| {
                     self.spool
                         .book(Booked { ticket, booking: booking.to_string(), at })
                         .map(|()| booking)
@@ -103,9 +95,7 @@ impl Agent {
     }
 
     fn accepted(&mut self, ticket: Ticket, message: MessageId) {
-        if self.expired_as.get(&ticket) == Some(&message) {
-            self.queues.release(ticket);
-        } else if self.last_reports_due_ms.contains_key(&ticket) {
+        if self.last_reports_due_ms.contains_key(&ticket) {
             self.handle_node_has(ticket);
         } else if self.awaits_receipt(ticket) {
             // Its booking makes that the same message, and a node that has lost its disk then reports it again.
@@ -143,9 +133,6 @@ impl Agent {
         match refusal {
             // The key names this bundle, which was submitted when its age block read otherwise.
             Refusal::KeyInUse { id } => _ = self.complete(ticket, Some(id)),
-            // An earlier try may have run, so only the node's report can end it.
-            Refusal::Overtaken { id } if self.expired_as.get(&ticket) == Some(&id) => self.queues.release(ticket),
-            Refusal::Overtaken { .. } => self.queues.release_at(ticket, self.clock_ms + RESUBMIT_AFTER_MS),
             // A lapsed booking was never used. A wrong one was made under settings that gave another route.
             Refusal::BookingLapsed | Refusal::WrongBooking => {
                 (refusal == Refusal::WrongBooking).then(|| self.note_offer(ticket));
@@ -165,16 +152,8 @@ impl Agent {
     /// Returns false if it must be handed in again, when there is room for a status report.
     pub fn handle_report(&mut self, report: &Report) -> bool {
         if let Some(ticket) = self.spool.booked_as(report.id) {
-            let is_delivered = report.outcome == Outcome::Delivered;
-            if report.id.flow.class == Class::Task && !is_delivered && !self.unreported.contains_key(&ticket) {
-                // The node also reports a retry that it refused as overtaken. A new booking shows whether this is one.
-                if report.outcome == Outcome::Expired {
-                    self.expired_as.insert(ticket, report.id);
-                    self.spool.unbook(ticket);
-                    self.queues.release(ticket);
-                }
-            } else if is_delivered || !self.awaits_receipt(ticket) {
-                // It may be one whose acceptance was lost in a crash.
+            // It may be one whose acceptance was lost in a crash.
+            if report.outcome == Outcome::Delivered || !self.awaits_receipt(ticket) {
                 // A node that its inbox has filled takes a few messages at a time, and this has made room for the next.
                 if let Some(slot) = self.queues.slot(ticket).filter(|slot| slot.is_export) {
                     self.queues.pause(slot.lane, self.clock_ms);

@@ -1,6 +1,5 @@
 //! Peers' tasks whose first try went unanswered by the node.
 
-use embermesh_api::{Outcome, Refusal, Report};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_gateway::agent::{Batch, Sender, Taken};
 
@@ -38,34 +37,4 @@ fn retries_go_in_the_order_of_their_bookings_and_before_new_tasks() {
         rig.agent.unanswered(batch.iter().map(|&(ticket, _)| ticket));
         rig.wait(20 * SECOND);
     }
-}
-
-#[test]
-fn an_overtaken_task_is_acknowledged_only_once_it_has_run_or_is_accepted_anew() {
-    for (outcome, restarts) in [(Outcome::Delivered, false), (Outcome::Expired, false), (Outcome::Expired, true)] {
-        let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
-        let taken = offer(&mut rig, "ipn:101.1", b"a1", 3600);
-        let ticket = book(&mut rig, 0)[0].0;
-        rig.agent.submitted([(ticket, Err(Refusal::Overtaken { id: id(0) }))]);
-        assert_eq!(rig.agent.may_acknowledge(taken), Some(false));
-        restarts.then(|| rig.lose_power());
-        rig.agent.handle_report(&Report::new(id(0), outcome.clone()));
-        if outcome == Outcome::Expired {
-            assert_ne!(rig.agent.may_acknowledge(taken), Some(true));
-            assert_eq!(book(&mut rig, 1)[0].1.envelope.booking, Some(booking_of(id(1))));
-            rig.agent.submitted([(ticket, Ok(id(1)))]);
-        }
-        assert_eq!((rig.agent.may_acknowledge(taken), book(&mut rig, 2).len()), (Some(true), 0));
-    }
-}
-
-#[test]
-fn a_task_that_the_node_accepted_unheard_and_then_cancelled_is_not_sent_again() {
-    let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
-    let taken = offer(&mut rig, "ipn:101.1", b"a1", 3600);
-    book(&mut rig, 0);
-    rig.lose_power();
-    rig.agent.handle_report(&Report::new(id(0), Outcome::Expired));
-    assert_eq!(book(&mut rig, 0).len(), 0, "its key gives the same id");
-    assert_eq!((rig.agent.may_acknowledge(taken), book(&mut rig, 1).len()), (Some(true), 0));
 }

@@ -39,13 +39,6 @@ pub fn try_once(mesh: &mut Harness, message: &Submission) -> MessageId {
     id
 }
 
-/// Retries a task that a newer one has gone ahead of. A second try is told the same.
-pub fn overtaken(mesh: &mut Harness, message: &Submission) -> MessageId {
-    let id = message.envelope.booking.unwrap().id();
-    (0..2).for_each(|_| assert_eq!(answer(mesh, message), Err(Refusal::Overtaken { id })));
-    id
-}
-
 fn with_lifetime(mut message: Submission, lifetime_s: u64) -> Submission {
     message.envelope.lifetime = Duration::from_secs(lifetime_s);
     message
@@ -180,7 +173,7 @@ fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
 }
 
 #[test]
-fn a_task_that_was_booked_before_a_restart_is_refused_if_a_newer_one_is_accepted_first() {
+fn a_task_that_was_booked_before_a_restart_is_skipped_if_a_newer_one_is_accepted_first() {
     for fault in [POWER_CUT, WIPE] {
         for is_linked in [false, true] {
             let mut mesh = pair();
@@ -190,7 +183,7 @@ fn a_task_that_was_booked_before_a_restart_is_refused_if_a_newer_one_is_accepted
             mesh.act(1, fault);
             let mut ids = vec![first];
             for turn in 0..3 {
-                ids.push(if turn == 1 { overtaken(&mut mesh, &message) } else { mesh.task(1, 2, DAY_S) });
+                ids.push(if turn == 1 { try_once(&mut mesh, &message) } else { mesh.task(1, 2, DAY_S) });
                 if is_linked {
                     mesh.meet(1, 2, 30.0);
                 }
@@ -213,36 +206,9 @@ fn a_retry_does_not_run_after_a_newer_task_though_its_issuers_restore_left_no_tr
     mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
     let newer = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
-    overtaken(&mut mesh, &message);
+    assert_eq!(try_once(&mut mesh, &message), first_try);
     mesh.meet(1, 2, 60.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(first_try)), (vec![newer], vec![Expired]));
-}
-
-#[test]
-fn a_retry_that_another_threads_task_has_passed_since_a_crash_is_refused() {
-    for (has_left, restarts) in [(false, false), (true, false), (false, true), (true, true)] {
-        let mut mesh = pair();
-        let message = booked(&mut mesh, Class::Task, 300, DAY_S);
-        mesh.act(1, [Kill, Start]);
-        let newer = mesh.task(1, 2, DAY_S);
-        has_left.then(|| mesh.meet(1, 2, 30.0));
-        mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
-        let id = overtaken(&mut mesh, &message);
-        let again = mesh.task(1, 2, DAY_S);
-        mesh.meet(1, 2, 30.0);
-        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![newer, again], vec![Expired]));
-    }
-}
-
-#[test]
-fn an_overtaken_retry_is_still_told_that_its_first_try_ran() {
-    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
-    mesh.meet(2, 3, 40.0);
-    mesh.act(1, WIPE);
-    let newer = mesh.task(1, 2, DAY_S);
-    let id = overtaken(&mut mesh, &message);
-    mesh.meet(1, 2, 60.0);
-    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id, newer], vec![Delivered]));
 }
 
 #[test]
@@ -267,15 +233,8 @@ fn tasks_that_are_retried_in_any_order_after_a_lost_disk_run_in_their_first() {
         let tasks = [20_000, 5000, 100].map(|bytes| booked(&mut mesh, Class::Task, bytes, DAY_S));
         let ids = tasks.each_ref().map(|task| try_once(&mut mesh, task));
         mesh.act(1, WIPE);
-        let mut taken = Vec::new();
         for place in order {
-            // After a restart, the node cannot tell that the later one has not left.
-            if way == 1 && taken.iter().any(|&later| later > place) {
-                overtaken(&mut mesh, &tasks[place]);
-            } else {
-                try_once(&mut mesh, &tasks[place]);
-                taken.push(place);
-            }
+            try_once(&mut mesh, &tasks[place]);
             mesh.run_for(5.0);
             mesh.act(1, POWER_CUT.into_iter().filter(|_| way == 1));
         }
@@ -285,27 +244,20 @@ fn tasks_that_are_retried_in_any_order_after_a_lost_disk_run_in_their_first() {
         }
         mesh.connect_with_loss(1, 2, if way == 3 { 0.3 } else { 0.0 });
         mesh.run_for(90.0);
-        taken.sort_unstable();
-        assert_eq!(mesh.delivered(2), Vec::from_iter(taken.iter().map(|&place| ids[place])), "{order:?} {way}");
-        for (place, id) in ids.into_iter().enumerate() {
-            assert_eq!(
-                mesh.outcomes(id),
-                [if taken.contains(&place) { Delivered } else { Expired }],
-                "{order:?} {way}"
-            );
-        }
+        assert_eq!(mesh.delivered(2), ids, "{order:?} {way}");
+        assert_eq!(ids.map(|id| mesh.outcomes(id)), [[Delivered], [Delivered], [Delivered]], "{order:?} {way}");
     }
 }
 
 #[test]
-fn one_that_is_retried_after_a_later_one_has_left_is_refused() {
+fn one_that_is_retried_after_a_later_one_has_left_never_runs_and_is_reported_expired() {
     let mut mesh = Harness::unpacked(&[Post, Post, Drone]);
     let tasks = [(); 2].map(|()| booked(&mut mesh, Class::Task, 300, DAY_S));
     let [earlier, later] = tasks.each_ref().map(|task| try_once(&mut mesh, task));
     mesh.act(1, WIPE);
     try_once(&mut mesh, &tasks[1]);
     mesh.meet(1, 3, 40.0);
-    overtaken(&mut mesh, &tasks[0]);
+    try_once(&mut mesh, &tasks[0]);
     mesh.meet(2, 3, 40.0);
     mesh.meet(1, 2, 90.0);
     assert!(mesh.delivered(2) == [later] && mesh.was_skipped(earlier));
@@ -407,7 +359,7 @@ fn when_both_ends_have_lost_their_disks_a_retry_runs_only_if_the_record_shows_th
 }
 
 #[test]
-fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_refused() {
+fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_skipped_too() {
     let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
     mesh.act(1, WIPE);
     let new = mesh.task(1, 2, DAY_S);
@@ -416,7 +368,7 @@ fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_refused() {
     mesh.meet(1, 2, 30.0);
     assert!(matches!(mesh.inbox(2), [Entry::Message(_), Entry::Skipped(_)]));
     mesh.act(2, POWER_CUT);
-    let id = overtaken(&mut mesh, &message);
+    let id = try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(id), mesh.was_skipped(id)), (vec![new], vec![Expired], true));
 }
@@ -612,7 +564,7 @@ fn a_task_from_before_a_lost_disk_does_not_run_after_a_new_one_though_its_issuer
     let new = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
     mesh.act(1, POWER_CUT);
-    let old = overtaken(&mut mesh, &message);
+    let old = try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![Expired]));
 }
@@ -666,7 +618,7 @@ fn a_task_that_an_old_disk_has_lost_does_not_run_after_a_new_one() {
     try_once(&mut mesh, &message);
     mesh.act(1, [Kill, Restore(0), Start]);
     mesh.run_for(5.0);
-    let (first, lost, second) = (mesh.task(1, 2, DAY_S), overtaken(&mut mesh, &message), mesh.task(1, 2, DAY_S));
+    let (first, lost, second) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
     mesh.meet(1, 2, 60.0);
     assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![before, first, second], true));
 }
@@ -680,10 +632,7 @@ fn a_retry_does_not_run_after_a_newer_task_however_many_disks_its_issuer_has_los
         mesh.meet(1, 2, 30.0);
         mesh.meet(2, 3, if first_try_arrives { 90.0 } else { 0.0 });
         (0..losses).for_each(|_| mesh.act(1, WIPE));
-        // A disk that has lost the newer task cannot refuse for its sake.
-        let is_refused = losses == 0 && !first_try_arrives;
-        let id = if is_refused { overtaken(&mut mesh, &message) } else { try_once(&mut mesh, &message) };
-        let last = mesh.task(1, 2, DAY_S);
+        let (id, last) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
         mesh.meet(1, 2, 60.0);
         // Only the start that issued the newer task knows that it is newer.
         release(&mut mesh, Vec::from_iter((losses > 0).then_some(id)).as_slice());

@@ -100,7 +100,7 @@ fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_
     let mut mesh = unpacked_pair();
     let [one, other] = [(); 2].map(|()| booked(&mut mesh, Class::Task, 300, DAY_S));
     mesh.act(1, POWER_CUT);
-    let (new, retried) = (mesh.task(1, 2, DAY_S), crate::bookings::overtaken(&mut mesh, &one));
+    let (new, retried) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &one));
     mesh.meet(1, 2, 30.0);
     mesh.act(1, WIPE);
     mesh.act(2, WIPE);

@@ -12,9 +12,8 @@ use embermesh_vault::{OUTLINE_BYTES, Origin, Permit, StoredPiece};
 use embermesh_wire::piece::{Extension, Head};
 use embermesh_wire::{LEAFS_SPANS, prior_age_extensions};
 
-use super::identity::overtaken::is_overtaken;
 use super::identity::refill::Repeat;
-use super::identity::relist::{list_in, to_relist};
+use super::identity::relist::list_in_later;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use super::secrecy::{is_for_a_gateway, make_piece, require_key_of};
@@ -178,8 +177,8 @@ impl Source<'_> {
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
 
-    /// Gives up a message that may have been reported expired, or an overtaken task, which is also refused. Only its
-    /// destination can say whether its first try was delivered.
+    /// Gives up a message that may have been reported expired, or a task that a later one of its flow has passed. Only
+    /// its destination can say whether its first try was delivered.
     fn place_retry(&mut self, draft: &Draft) -> Result<(), Refusal> {
         let MessageId { flow: id, seq } = draft.id;
         self.adopt(id, draft.pieces(), draft.origin)?;
@@ -192,20 +191,18 @@ impl Source<'_> {
             // `overdue` would take that report back.
             flow.source.warn(Warning::Overdue, &draft.pieces().into(), flow.holdings.kept());
         }
-        let Some(first) = flow.get(seq).copied() else { return Ok(()) };
-        let Some(order) = draft.head.order.as_ref().filter(|_| !is_spent) else {
-            return if is_spent { Ok(self.give_up(id, &first)?) } else { Ok(()) };
-        };
-        let beyond = Ranges::from(seq + 1..Seq::MAX);
+        let beyond = Ranges::from(if id.class == Class::Task { seq + 1..Seq::MAX } else { 0..0 });
         let later = || flow.among(&beyond).filter(|one| one.is_first && one.origin == Origin::AcceptedWithReceipt);
         // A later retry has passed nothing, since it was sealed in ignorance of this one.
-        let (is_passed, next) = (later().any(|one| !one.retried.is_one()), later().next().copied());
-        let to_relist = to_relist(id, next, &order.follows, &mut self.io);
-        if is_passed || is_overtaken(self, draft.id, order, &to_relist) {
-            self.give_up(id, &first)?;
-            return Err(Refusal::Overtaken { id: draft.id });
+        let is_passed = is_spent || later().any(|one| !one.retried.is_one());
+        let next = later().next().copied();
+        match flow.get(seq).copied() {
+            Some(first) if is_passed => Ok(self.give_up(id, &first)?),
+            Some(first) => {
+                list_in_later(self, (id, first), next, draft.head.order.as_ref().map_or(&[], |it| &it.follows))
+            }
+            None => Ok(()),
         }
-        to_relist.into_iter().try_for_each(|later| list_in(self, later, (id, first)))
     }
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.

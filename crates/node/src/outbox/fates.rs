@@ -121,11 +121,6 @@ impl Fates {
         self.remembered.get(&flow)
     }
 
-    /// The flows that differ from this one only in their epoch, and of which an outcome is remembered.
-    pub fn flows_remembered(&self, flow: FlowId) -> impl Iterator<Item = FlowId> {
-        self.remembered.range(every_epoch_of(flow)).map(|(&id, _)| id)
-    }
-
     /// Whether a final outcome is remembered, even if a copy has since come back.
     pub fn knows_outcome(&self, id: MessageId) -> bool {
         self.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq))

@@ -47,8 +47,6 @@ pub struct RelayPart {
     pub(super) in_doubt: Ranges,
     /// Theirs is the only copy in motion: it has gone nowhere since it was accepted, or since a sole copy brought it.
     pub(super) sole_copy: Ranges,
-    /// This start has accepted these retries, and has sent them nowhere. A first try may be anywhere.
-    pub(super) unsent_retries: Ranges,
     /// Young readings, which go ahead of any backlog.
     pub(super) fresh: Ranges,
     /// These copies have just made way for others, so they are no longer to count as seen.
@@ -119,10 +117,6 @@ impl RelayPart {
         &self.sole_copy
     }
 
-    pub fn unsent_retries(&self) -> &Ranges {
-        &self.unsent_retries
-    }
-
     pub fn no_share(&self) -> &Ranges {
         &self.no_share
     }
@@ -158,7 +152,6 @@ impl RelayPart {
         let marks = [&mut self.repairable, &mut self.alone, &mut self.in_doubt];
         let hints = [
             &mut self.sole_copy,
-            &mut self.unsent_retries,
             &mut self.fresh,
             &mut self.cached,
             &mut self.lifted.pieces,
@@ -237,7 +230,6 @@ impl Flow {
             (&mut self.relay.repairable, piece.may_be_mirrored),
             (&mut self.relay.fresh, piece.is_fresh),
             (&mut self.relay.sole_copy, !piece.is_retry),
-            (&mut self.relay.unsent_retries, piece.is_retry),
         ];
         optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
     }

@@ -41,7 +41,6 @@ impl Courier<'_> {
                 || self.common.neighbours.values().any(|one| self.view().last_resort(id, one).is_some()));
         let (flow, policy) = (self.common.flows.get_mut(&id)?, self.common.tuning.policy);
         flow.relay.sole_copy.subtract(pieces);
-        flow.relay.unsent_retries.subtract(pieces);
         let unshared = flow.needing_no_share(id);
         let (mut writer, mut unreadable, mut withheld) = (RunWriter::default(), Ranges::default(), Ranges::default());
         for seq in pieces.iter().flatten() {

@@ -97,13 +97,8 @@ impl<D: Desk> Attempt<'_, D> {
                 body: self.contents.body.clone(),
             }
         };
-        // An earlier try may have run, so that member's state must follow the node's reports.
-        let follow = |answer| match answer {
-            Err(Refusal::Overtaken { id }) => Ok(Accepted { id, is_repeat: true, outcome: None }),
-            answer => answer,
-        };
         let results = |reply| match reply {
-            Reply::Submitted(results) => Ok(results.into_iter().map(follow).collect()),
+            Reply::Submitted(results) => Ok(results),
             other => Err(other.into()),
         };
         let mut answers = self.call_for(booked.keys().copied().collect(), request, results).await?;

@@ -1,7 +1,7 @@
 //! After a lost disk, tasks can be retried in any order. A later one that is still here must then learn of the earlier.
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{Epoch, FlowId, MessageId};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId};
 use embermesh_keyring::plain_body;
 use embermesh_vault::Origin;
 use embermesh_wire::piece::{Order, Span};
@@ -43,15 +43,25 @@ pub fn retries_of_later_starts(id: FlowId, follows: &[Epoch], io: &mut Io) -> Ve
     if is_plain { later } else { Vec::new() }
 }
 
-/// The retries that must be made to list an earlier one of the flow `id`. The `next` of its own flow does for all of them.
+/// Has the retries that must follow the `earlier` one list it. The `next` of its own flow does for all of them.
 ///
 /// The tasks beyond those list them, and are left as they are. Otherwise retries in reverse would take quadratic time.
-pub fn to_relist(id: FlowId, next: Option<Held>, follows: &[Epoch], io: &mut Io) -> Vec<(FlowId, Held)> {
-    next.map_or_else(|| retries_of_later_starts(id, follows, io), |next| vec![(id, next)])
+pub fn list_in_later(
+    source: &mut Source,
+    earlier @ (id, _): (FlowId, Held),
+    next: Option<Held>,
+    follows: &[Epoch],
+) -> Result<(), Refusal> {
+    let later = match next {
+        Some(next) => vec![(id, next)],
+        None if id.class == Class::Task => retries_of_later_starts(id, follows, &mut source.io),
+        None => Vec::new(),
+    };
+    later.into_iter().try_for_each(|later| list_in(source, later, earlier))
 }
 
 /// Seals the first piece of the `later` task again, with the `earlier` among its predecessors.
-pub fn list_in(source: &mut Source, (flow, later): (FlowId, Held), earlier: (FlowId, Held)) -> Result<(), Refusal> {
+fn list_in(source: &mut Source, (flow, later): (FlowId, Held), earlier: (FlowId, Held)) -> Result<(), Refusal> {
     // No piece of an unfinished upload may leave.
     let is_whole = source.io.flow_mut(flow).held().covers(later.onward());
     let stored = source.io.vault.get_piece(later.record).filter(|_| is_whole);
