@@ -4,13 +4,13 @@
 //! asks the device to name the tasks. It need not know of its loss, since a restore can look like a restart.
 
 use embermesh_api::{Outcome, Report, Warning};
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_vault::NoRoom;
 use embermesh_wire::control::Control;
 use embermesh_wire::{MOST_RANGES, Tally};
 
-use super::Reporter;
 use super::reports::PER_BATCH;
+use super::{Outbox, Reporter};
 
 /// More than an issuer may have open for one device.
 const MOST_NAMED: usize = 1 << 14;
