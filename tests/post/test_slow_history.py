@@ -3,12 +3,19 @@
 import contextlib
 import fcntl
 import signal
+import subprocess
 import threading
+from pathlib import Path
 
 import pytest
+import test_mqtt
 from rig import eventually
+from test_mqtt import troubles
+from test_mqtt_expiry import end_of
 
 from embermesh import Outgoing
+
+broker = test_mqtt.broker
 
 READINGS = 6000
 
@@ -73,3 +80,29 @@ def test_an_alert_reaches_the_application_while_the_history_is_stalled(rig, hist
         eventually(lambda: entries)
         alert = sensor.send(Outgoing(1, "fire", "alert"))
         eventually(lambda: entries[-1].id == alert)
+
+
+@pytest.mark.parametrize("reader", ["application", "bridge"])
+def test_alerts_get_their_receipts_one_after_another_while_the_history_hangs(rig, broker, reader):
+    library, hung = rig.folder / "hung.so", rig.folder / "hung"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("hung.c")], check=True)
+    history = (rig.home(1) / "post" / "history").resolve()
+    rig.environment |= {"LD_PRELOAD": str(library), "HUNG_FOLDER": f"{history}/", "HUNG_WHILE": str(hung)}
+    rig.secret(1, "password", "two words")
+    bridge = f"[post.mqtt]\nbroker = '127.0.0.1:{broker.port}'\nusername = 'post'\npassword_file = 'password'"
+    post = rig.start(1, "storage_bytes = 300000\n" + (bridge if reader == "bridge" else "[post]"))
+    sensor = rig.start(2)
+    over = threading.Event()
+    if reader == "application":
+        read_until(post, lambda _: over.is_set())
+    assert end_of(sensor, sensor.send(Outgoing(1, "n=0", receipt=True))) == ["delivered"]
+    eventually(lambda: post.history(2, "n"))
+    hung.touch()
+    try:
+        send_readings(sensor)
+        eventually(lambda: "very slow" in troubles(post))
+        for number in range(3):
+            assert end_of(sensor, sensor.send(Outgoing(1, f"fire {number}", "alert", receipt=True))) == ["delivered"]
+    finally:
+        over.set()
+        hung.unlink()

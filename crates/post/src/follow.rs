@@ -32,7 +32,7 @@ const WRITE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MAX_PICTURE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A folder that hangs must not stop the application.
-const HOLD_AT_MOST: Duration = Duration::from_secs(10);
+pub(crate) const HOLD_AT_MOST: Duration = Duration::from_secs(10);
 
 /// How much of the inbox the post has kept.
 #[derive(Clone, Copy, Default)]
@@ -52,11 +52,8 @@ pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, 
         Progress::Reached(vantage) => !is_behind(vantage, position),
         Progress::Refused => true,
     };
-    let watchers = [
-        (&post.progress, Vantage::is_behind as fn(_, _) -> _),
-        (&post.archive.progress, Vantage::is_behind),
-        (&post.alerts_progress, Vantage::is_behind_alerts),
-    ];
+    let watchers =
+        [(&post.progress, Vantage::is_behind as fn(_, _) -> _), (&post.alerts_progress, Vantage::is_behind_alerts)];
     if watchers.iter().all(|&(progress, is_behind)| is_kept(&progress.borrow(), is_behind)) {
         return None;
     }
