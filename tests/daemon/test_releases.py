@@ -1,4 +1,4 @@
-"""What earlier releases' helpers kept opens whole, and none before 0.7.0 opens what this one has written."""
+"""What earlier releases' helpers kept opens whole, and none of them opens what this one has written."""
 
 import shutil
 import subprocess
@@ -86,7 +86,7 @@ def files_in(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
-@pytest.mark.parametrize("earlier", ["release_0_6", "release_0_5"])
+@pytest.mark.parametrize("earlier", ["last_release", "release_0_6", "release_0_5"])
 @pytest.mark.parametrize("refused", ["data", "post"])
 def test_an_earlier_release_refuses_a_folder_that_this_one_has_had_and_leaves_it_as_it_is(
     rig, request, earlier, refused
@@ -104,7 +104,7 @@ def test_an_earlier_release_refuses_a_folder_that_this_one_has_had_and_leaves_it
         shutil.rmtree(rig.home(1) / "data")
         shutil.copytree(rig.folder / "old-data", rig.home(1) / "data")
 
-    before, why = files_in(rig.home(1) / refused), f"{refused} is in store format 2"
+    before, why = files_in(rig.home(1) / refused), f"{refused} is in store format 3"
     if refused == "post":
         # The node runs on, without its console and history.
         node = rig.restart(1, earlier)

@@ -198,7 +198,7 @@ fn check_and_node_name_a_format_that_they_cannot_read_and_change_nothing() {
     };
     let rig = unpack("0.1.0");
     refused(&rig, "the format of release 0.1.0");
-    assert!(!rig.path(3, "data/v2-0000000000.log").exists(), "release 0.1.0 is locked out");
+    assert!(!rig.path(3, "data/v3-0000000000.log").exists(), "release 0.1.0 is locked out");
 
     let rig = unpack("0.2.0");
     fs::write(rig.path(3, "node.toml"), "").unwrap();

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use super::folder::{
-    FOLDER_VERSION, SYNCED_NAME, create_private, origin_name, origins_in, segment_name, segments_in, synced_in,
+    BOLTS, SYNCED_NAME, create_private, origin_name, origins_in, segment_name, segments_in, synced_in,
 };
 use super::salvage::salvage;
 use crate::log::Address;
@@ -42,8 +42,8 @@ impl Snapshot {
             segments.push((name, file, length));
         }
         let lacks_bytes = !has_no_note && segments.iter().map(|(.., length)| length).sum::<u64>() < synced.bytes;
-        let bolt = Some(segment_name(FOLDER_VERSION, 0)).filter(|name| folder.join(name).exists());
-        let empty = origins_in(folder).into_iter().map(origin_name).chain(bolt).map(|name| (name, Vec::new()));
+        let bolts = BOLTS.map(|version| segment_name(version, 0)).filter(|name| folder.join(name).exists());
+        let empty = origins_in(folder).into_iter().map(origin_name).chain(bolts).map(|name| (name, Vec::new()));
         let is_steady = note == note_again;
         let small_files = empty.chain(note.map(|note| (SYNCED_NAME.into(), note))).collect();
         Ok(is_steady.then_some(Self { segments, small_files, lacks_bytes }))
