@@ -34,6 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Everything that is not yet stale is sent again this often, for lost datagrams and for users who join late.
 const REPEAT_EVERY: Duration = Duration::from_secs(300);
 const SEARCH_EVERY: Duration = Duration::from_millis(250);
+const STATED_AGE_FROM_S: u64 = 60;
 /// CoT's way to say that a height or an error is not known.
 const NOT_KNOWN: &str = "9999999.0";
 const PROLOGUE: &str = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
@@ -312,6 +313,11 @@ impl<'a> Event<'a> {
         if self.alert.or(reading).is_some_and(|heard| heard.may_be_older) {
             remarks += " (may be older than its time says)";
         }
+        // A node's event has the time of its last sign of life, which a reading that was dated back does not share.
+        let prior_age_s = reading.filter(|_| self.alert.is_none()).and_then(|heard| heard.prior_age_s);
+        if let Some(age_s) = prior_age_s.filter(|&age_s| age_s >= STATED_AGE_FROM_S) {
+            remarks += &format!(" (taken {age_s} s before it was sent)");
+        }
         let fix_age = self.alert.zip(self.place.reported).map_or(0, |(alert, fix)| alert.at.since(fix).as_secs());
         if self.source.moves() && fix_age > 0 {
             remarks += &format!(" (marked where its source was {fix_age} s before)");
@@ -400,6 +406,16 @@ mod tests {
             let wind = crate::picture::testing::reading(NodeId(99), 1, Duration::ZERO, "wind");
             picture.hear(&Delivery { may_be_older, ..wind }, false, at(0));
             assert_eq!(schedule.next(&picture, at(0)).unwrap().contains("wind (may be older"), may_be_older);
+        }
+    }
+
+    #[test]
+    fn a_reading_that_was_dated_back_says_so() {
+        for (age_s, remarks) in [(2, ">wind<"), (900, ">wind (taken 900 s before it was sent)<")] {
+            let ((mut picture, mut schedule), age) = (fleet(), Duration::from_secs(age_s));
+            let wind = crate::picture::testing::reading(NodeId(99), 1, age, "wind");
+            picture.hear(&Delivery { prior_age: Some(age), ..wind }, false, at(0));
+            assert!(schedule.next(&picture, at(0)).unwrap().contains(remarks));
         }
     }
 
