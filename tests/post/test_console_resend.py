@@ -9,6 +9,8 @@ from rig import PATIENCE_S, eventually
 from test_console import log_in, send
 from test_console_truth import lose_next_reply
 
+from embermesh import Outgoing
+
 FLEET = "1,post,,\n" + "".join(f"{node},sensor,,\n" for node in range(2, 8))
 
 
@@ -77,6 +79,30 @@ def test_a_resend_is_safe_after_another_tab_has_sent_the_same(rig, page, to, nod
     page.click("#send")
     expect(page.locator("#sent")).to_contain_text("repeats an earlier try")
     assert tasked(post) == nodes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tab that was away misses the new booking")
+def test_a_resend_is_safe_after_another_tab_has_booked_it_anew_while_this_one_was_away(rig, page):
+    post = rig.enrol(FLEET).start(1, "[post]")
+    with page.expect_popup() as opened:
+        page.evaluate("void open()")
+    other = opened.value
+    for tab in other, page:
+        tab.set_default_timeout(PATIENCE_S * 1000)
+        log_in(tab, rig)
+    page.route("**/v1/messages", lambda route: route.abort(), times=1)
+    send(page, "2", "drop")
+    page.locator("#sent", has_text="No answer").wait_for()
+    page.goto("about:blank")
+    other.wait_for_function("() => localStorage.length")
+    # The newer task makes the first try's booking lapse.
+    post.send(Outgoing(2, "newer", "task"))
+    send(other, "2", "drop")
+    other.locator("#sent.good").wait_for()
+    log_in(page, rig)
+    send(page, "2", "drop")
+    page.locator("#sent", has_text="sensor 2").wait_for()
+    assert tasked(post) == [2, 2]
 
 
 def test_the_page_stops_saying_no_answer_once_the_post_is_back(rig, page):

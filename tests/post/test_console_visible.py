@@ -62,6 +62,19 @@ def test_a_fire_among_lesser_alerts_is_legible(rig, page, size, fire_is_first, l
     await_legible(page.locator("#banner"), FIRE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page cannot tell which alert is the worst")
+def test_a_fire_among_many_wordings_is_quoted_on_a_phone(rig, page):
+    open_console(rig, page, SIZES[0])
+    sensors = [rig.start(node) for node in SENSORS]
+    lesser = [f"{words} on the {side} side" for side in ("north", "south", "east", "west") for words in LESSER]
+    others = [(sensors[1 + index % 6], text) for index, text in enumerate(lesser)]
+    for number, (sensor, text) in enumerate([*others[:12], (sensors[1], FIRE), *others[12:]], 1):
+        alert_from(sensor, text)
+        page.locator("#banner h2", has_text=f"{number} new alert").wait_for()
+    page.locator("#banner-hidden", has_text="more").wait_for()
+    assert page.locator("#banner").evaluate(IS_LEGIBLE, FIRE)
+
+
 def test_a_fire_is_legible_behind_more_alerts_than_the_banner_has_rows(rig, page):
     open_console(rig, page, SIZES[0])
     sensors = [rig.start(node) for node in SENSORS]
