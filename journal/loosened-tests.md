@@ -1089,7 +1089,7 @@ The tables leave out these changes.
 | Seed 10000000404 had to pass at its own timing. | It passed by luck: 13 of its 120 timings fail on 0.7.0, and 13 with doubts reported after asking, its own now among them. The seed is listed, and `test_slow_questions_clear_a_doubt_at_most_timings` demands that at most 13 fail. **Looser** at that timing, and by one symptom: two of the 13 now leave messages on air. Stricter at the other 119, which no test played. |
 | 5040001846, 5060000805, 5060002190, 5060003345, 5060004249, 5060007957, `radios::nor_is_it_ever_for_long` and the LoRa camp of 12 | They are played again, or for the first time, and are expected to fail. |
 | Four tests of the MQTT bridge raised an alert, had no consumer of alarms, and ended by demanding no fault. | An alarm that reaches nobody for 30 s is now a fault. Each calls `acknowledge_alerts` first, and still demands no fault. |
-| Two tests in `ports.rs` demanded that a store full of readings refuses a service's alert. | That kept a fire from the post that pages. They demand it of a service's file now, that its alert passes, and that its alerts still stop before the application's do. |
+| Two tests in `ports.rs` demanded that a store full of readings refuses a service's alert. | That kept a fire from the post that pages. They demand it of a service's file now, that its alert passes, and that its alerts still stop before the application's do. **A second reader, a model, finds both changes sound.** It read them and `room.rs`, and planted no fault. The old tests demanded the bug. The first still demands `StoreFull`, and room for the application's alert after that. The second demands each message once, and the alert sooner. They demand less in one way: no test now has a destination refuse a service's alert, and take it later. |
 
 ### The checks of doubts and restores, read by a second reader, a model
 

@@ -15,5 +15,5 @@ go after 10 s only if an alert or a task waits behind it. A write of over 10 s i
 
 **Cost.** An application gets readings no faster than the history writes them, and gets none while the history's disk hangs. SQLite's log grows while a backup runs.
 
-**Left.** A history that fails, as on a full disk, is not waited for. Nor is one that hangs, for one page at each alert or task. Both show a fault, and lose
+**Left.** A history that fails, as on a full disk, is not waited for. Nor is one that hangs, [while an alert or task is unacknowledged](hung-history-holds-up-alerts.md). Both show a fault, and lose
 readings only if the node cannot keep them for its watchers.
