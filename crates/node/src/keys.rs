@@ -13,7 +13,7 @@ use embermesh_clock::Clock;
 use embermesh_vault::{Note, NoteSlot, Permit, Vault};
 
 /// Counted while the node runs, so a long outage does not use it up.
-const KEPT_FOR_MS: u64 = 3_600_000;
+pub const KEPT_FOR_MS: u64 = 3_600_000;
 const ROOM_AWAITED_MS: u64 = 60_000;
 const PER_NOTE: usize = 64;
 /// A note of one key is three times the size of its share of a longer one, so a note is rewritten until it has this many.

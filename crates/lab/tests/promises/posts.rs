@@ -79,6 +79,36 @@ fn an_alert_reaches_the_post_in_reach_at_once_and_the_other_when_it_can() {
     assert_eq!([mesh.delivered(1), mesh.delivered(2)], [[ids[0]], [ids[1]]]);
 }
 
+#[test]
+fn a_copy_of_an_alert_that_was_refused_at_first_is_still_the_same_alert() {
+    for key in [Some("fire-17"), None] {
+        let mut mesh = Harness::unpacked(&[Post, Post, Drone, Sensor]);
+        [1, 2, 4].into_iter().for_each(|node| mesh.connect(node, 3));
+        mesh.run_for(30.0);
+        let fire = Alert { body: b"fire".to_vec(), lifetime: DAY, key: key.map(String::from), bookings: Vec::new() };
+        let copies = Vec::from([1, 2].map(|post| fire.message_to(NodeId(post))));
+        let copies = if key.is_some() { copies } else { book(&mut mesh, 4, copies).unwrap() };
+        let door = &alert(&mut mesh, 4, b"door")[..1];
+        while submit(&mut mesh, 4, &[door; 8].concat()).is_ok() {}
+        assert_eq!(submit(&mut mesh, 4, &copies), Err(Refusal::RateLimited));
+        mesh.run_for(60.0);
+        submit(&mut mesh, 4, &copies).unwrap();
+        mesh.run_for(30.0);
+        let Reply::HeardAlerts(heard) = mesh.call(3, Request::ListHeardAlerts { within: DAY }) else { panic!() };
+        assert_eq!(heard.iter().filter(|one| one.alert.body.as_ref() == Some(&fire.body)).count(), 1);
+        let another = Alert { key: Some("fire-18".into()), ..fire.clone() };
+        submit(&mut mesh, 4, &[another.message_to(NodeId(1))]).unwrap();
+        mesh.run_for(30.0);
+        let [first, second] = [1, 2].map(|post| {
+            Vec::from_iter(mesh.inbox(post).iter().filter_map(|entry| match entry {
+                Entry::Message(one) if one.body.as_ref() == Some(&fire.body) => one.source_date_s,
+                _ => None,
+            }))
+        });
+        assert!(first[..1] == second && first[1] > first[0], "{first:?} {second:?}");
+    }
+}
+
 /// The bytes of one kind of record that all nodes have sent.
 fn spent(mesh: &mut Harness, kind: &str) -> i64 {
     mesh.mesh().spending().bytes_by_kind().into_iter().filter(|(name, _)| name.contains(kind)).map(|it| it.1).sum()

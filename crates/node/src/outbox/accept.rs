@@ -17,6 +17,7 @@ use super::identity::relist::list_in_later;
 use super::identity::{IdSource, Identity, Refused};
 use super::posts;
 use super::secrecy::{is_for_a_gateway, make_piece, require_key_of};
+use super::siblings::{AlertName, Raised};
 use super::{Outbox, Source};
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
@@ -48,6 +49,8 @@ pub struct Draft {
     /// Room for its key. Only the application's messages have one.
     pub(super) key_permit: Option<Permit>,
     has_brief_key: bool,
+    /// When an earlier copy of the same alert was accepted.
+    raised: Option<Raised>,
 }
 
 impl Draft {
@@ -89,6 +92,7 @@ impl Source<'_> {
         self.outbox.listed_in_batch = Some(Default::default());
         let mut refused = Refused::default();
         let mut written: Vec<(FlowId, Ranges)> = Vec::new();
+        let alert = AlertName::of(&batch);
         let mut submit = |Submission { envelope, body }: &Submission| {
             let (to, class, len) = (envelope.to, envelope.class, body.len() as u64);
             let key = envelope.key.as_deref().map(digest);
@@ -117,8 +121,12 @@ impl Source<'_> {
                 refused.note(to, class, require_key_of(self, node))?;
             }
             let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
+            if let Some(raised) = alert.and_then(|name| self.outbox.siblings.raised(name, self.io.clock)) {
+                (draft.head.accepted_s, draft.raised) = (raised.date_s, Some(raised));
+            }
             refused.note(to, class, self.write_whole(&mut draft, body))?;
             let accepted = refused.note(to, class, self.accept(&draft, key, fingerprint))?;
+            alert.into_iter().for_each(|name| self.outbox.siblings.note(name, self.io.clock));
             match written.last_mut().filter(|(flow, _)| *flow == draft.id.flow) {
                 Some((_, pieces)) => pieces.insert(draft.pieces()),
                 None => written.push((draft.id.flow, draft.pieces().into())),
@@ -349,6 +357,7 @@ impl Source<'_> {
             id,
             key_permit: None,
             has_brief_key: false,
+            raised: None,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),
@@ -390,8 +399,8 @@ impl Source<'_> {
             return Ok(());
         }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        let mut piece =
-            make_piece(self, (id, seq), draft.head.clone(), body, &mut sealed).inspect_err(|_| self.abandon(draft))?;
+        let mut piece = make_piece(self, (id, seq), (draft.head.clone(), draft.raised), body, &mut sealed)
+            .inspect_err(|_| self.abandon(draft))?;
         piece.travel.mirrors = draft.mirrors;
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) = self.io.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;

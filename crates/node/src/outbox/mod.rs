@@ -39,6 +39,7 @@ mod reserving;
 mod retries;
 mod safekeeping;
 mod secrecy;
+mod siblings;
 mod source;
 mod spans;
 #[cfg(test)]
@@ -82,6 +83,7 @@ pub use reporter::Reporter;
 use reports::Reports;
 use reserving::Reserving;
 use retries::GuessedRetries;
+use siblings::Siblings;
 pub use source::Source;
 use underway::Underway;
 pub use unused::Unused;
@@ -117,6 +119,7 @@ pub struct Outbox {
     reserving: Reserving,
     packers: Packers,
     alert_limit: AlertLimit,
+    siblings: Siblings,
     pulse: Pulse,
     checkups: Checkups,
 }
@@ -148,6 +151,7 @@ impl Outbox {
             exposures: Exposures::default(),
             reserving: Reserving::default(),
             alert_limit: AlertLimit::default(),
+            siblings: Siblings::default(),
             pulse: Pulse::default(),
             checkups: Checkups::default(),
         }

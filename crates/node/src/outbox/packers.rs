@@ -10,6 +10,7 @@ use embermesh_trust::CIPHER_TAG_BYTES;
 use embermesh_wire::Pattern;
 use embermesh_wire::piece::{Head, Piece};
 
+use super::siblings::Raised;
 use crate::io::Io;
 
 const _: () = assert!(PIECE_BYTES == embermesh_pack::MAX_BODY_BYTES);
@@ -37,7 +38,7 @@ impl Packers {
     pub fn make_piece<'a>(
         &mut self,
         (flow, seq): (FlowId, Seq),
-        mut head: Head,
+        (mut head, raised): (Head, Option<Raised>),
         plain: &[u8],
         is_secret: bool,
         buffer: &'a mut Vec<u8>,
@@ -45,7 +46,8 @@ impl Packers {
     ) -> Piece<'a> {
         let is_private = is_secret && matches!(flow.class, Class::Alert | Class::Control);
         if flow.class == Class::Alert && !is_secret {
-            let timing = Timing::new(&head, io.clock.uptime(), io.clock.report_time().is_confirmed);
+            let raised = raised.unwrap_or_else(|| Raised::now(io.clock));
+            let timing = Timing::new(&head, raised.uptime, raised.is_date_confirmed);
             io.keyring.sign_alert(&flow, &mut head, plain, timing);
         }
         io.keyring.name_later_keys(&flow, &mut head);

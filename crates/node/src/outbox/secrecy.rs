@@ -10,6 +10,7 @@ use embermesh_wire::control::Control;
 use embermesh_wire::piece::{Head, Piece};
 
 use super::Source;
+use super::siblings::Raised;
 use crate::introductions::{keep_announced_key, learn_key_of_neighbour, note_asked, seek_key};
 
 /// Crews read the alarms that they carry, and relays obey some control messages.
@@ -29,7 +30,7 @@ pub(super) fn is_for_a_gateway(body: &[u8]) -> bool {
 pub(super) fn make_piece<'a>(
     source: &mut Source,
     (flow, seq): (FlowId, Seq),
-    head: Head,
+    (head, raised): (Head, Option<Raised>),
     body: &[u8],
     buffer: &'a mut Vec<u8>,
 ) -> Result<Piece<'a>, Refusal> {
@@ -38,7 +39,7 @@ pub(super) fn make_piece<'a>(
         require_key_of(source, flow.destination)?;
         keep_announced_key(&mut source.io, flow.destination);
     }
-    Ok(source.outbox.packers.make_piece((flow, seq), head, body, is_secret, buffer, &mut source.io))
+    Ok(source.outbox.packers.make_piece((flow, seq), (head, raised), body, is_secret, buffer, &mut source.io))
 }
 
 /// Only an announcement brings the posts' joint key.

@@ -79,7 +79,7 @@ pub(super) fn write_again(
     body: &[u8],
 ) -> Result<(), Refusal> {
     let (MessageId { flow: id, seq }, mut sealed) = (piece, Vec::new());
-    let mut piece = make_piece(source, (id, seq), head, body, &mut sealed)?;
+    let mut piece = make_piece(source, (id, seq), (head, None), body, &mut sealed)?;
     piece.travel.mirrors = mirrors_for(id.class);
     let stored = StoredPiece { flow: id, stamp: outline.stamp, origin: outline.origin, piece };
     let (record, bytes) = source.io.vault.put_piece(&stored)?;
