@@ -423,7 +423,7 @@ pub enum Refusal {
     UnknownNode,
     #[error("that node is revoked; if it has a successor, publish that one's announcement")]
     RevokedNode,
-    #[error("the message is larger than the {limit_bytes} bytes that its class and this store allow")]
+    #[error("the message is larger than the {limit_bytes} bytes that its class, its destination and this store allow")]
     TooLarge { limit_bytes: u64 },
     #[error("a lifetime must be from 1 second to 30 days")]
     BadLifetime,

@@ -154,6 +154,15 @@ fn an_issuer_refuses_what_a_leaf_cannot_take_and_says_why() {
 }
 
 #[test]
+fn a_group_that_is_refused_an_order_too_long_for_its_leaf_is_told_which_member_that_is() {
+    let mut mesh = chain(&[Post, Sensor, Sensor]);
+    let group = Group::new([2, 3, 4].map(NodeId), Class::Task, Duration::from_secs(3600));
+    let Reply::Refused(said) = mesh.call(1, Request::SubmitGroup { group, body: vec![7; 513] }) else { panic!() };
+    let refusal = Box::new(Refusal::TooLarge { limit_bytes: 512 });
+    assert_eq!(said, Refusal::MembersRefused { nodes: [NodeId(4)].into(), refusal });
+}
+
+#[test]
 fn an_order_to_a_group_reaches_its_leaf_and_its_sensors() {
     let mut mesh = chain(&[Post, Sensor, Sensor]);
     let group = Group::new([2, 3, 4].map(NodeId), Class::Task, Duration::from_secs(3600));

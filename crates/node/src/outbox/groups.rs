@@ -6,7 +6,7 @@ use embermesh_api::{
     Accepted, AwaitedFile, Booking, Envelope, Fingerprint, Group, MAX_GROUP_BYTES, MAX_GROUP_MEMBERS, MAX_LIFETIME,
     Refusal, Reply, RequestId, is_file_name,
 };
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, PIECE_BYTES, Ranges};
+use embermesh_bundle::{Class, FlowId, LEAFS_BODY_BYTES, MessageId, NodeId, PIECE_BYTES, Ranges};
 use embermesh_store::SUMMARY_LINE_BYTES;
 use embermesh_wire::piece::{Extension, SKIP_MARGIN_MS};
 use embermesh_wire::{AfterFile, name_extension};
@@ -282,11 +282,18 @@ fn admit(source: &mut Source, class: Class, members: &[NodeId], lens: &BTreeMap<
 /// Fails with the first refusal. If that does not concern the whole group, it names every member that has met it.
 fn blame<'a>(verdicts: impl Iterator<Item = (&'a NodeId, Option<Refusal>)>) -> Result<(), Refusal> {
     use Refusal::{AwaitingKey, BookingLapsed, NotForALeaf, RevokedNode, TooManyUnsettled, TooManyUnused, UnknownNode};
+    const LEAFS_LIMIT: u64 = LEAFS_BODY_BYTES as u64;
     let mut refused = verdicts.filter_map(|(&node, refusal)| Some((node, refusal?))).peekable();
     match refused.peek().map(|(_, refusal)| refusal.clone()) {
         Some(
-            first @ (AwaitingKey | BookingLapsed | NotForALeaf | RevokedNode | TooManyUnsettled | TooManyUnused
-            | UnknownNode),
+            first @ (AwaitingKey
+            | BookingLapsed
+            | NotForALeaf
+            | RevokedNode
+            | TooManyUnsettled
+            | TooManyUnused
+            | UnknownNode
+            | Refusal::TooLarge { limit_bytes: LEAFS_LIMIT }),
         ) => {
             let nodes = refused.filter(|(_, refusal)| *refusal == first).map(|(node, _)| node).collect();
             Err(Refusal::MembersRefused { nodes, refusal: Box::new(first) })
