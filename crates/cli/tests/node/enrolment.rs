@@ -134,3 +134,37 @@ fn a_leaf_gets_images_to_flash_and_its_successor_no_new_store() {
     assert!(image().credentials.certificate().is_leaf && !file("store.bin").exists());
     assert_eq!(image().credentials.certificate().generation, 1);
 }
+
+fn posts_and_a_leaf(posts: u32) -> TempDir {
+    enrolled(&format!("node,role\n100,leaf\n{}", String::from_iter((1..=posts).map(|post| format!("{post},post\n")))))
+}
+
+#[test]
+fn the_oldest_keys_of_posts_make_way_in_a_leafs_image() {
+    let folder = posts_and_a_leaf(30);
+    fs::remove_dir_all(folder.path().join("fleet/nodes")).unwrap();
+    (0..12).for_each(|_| _ = run(folder.path(), "rotate fleet 1"));
+    for command in ["rotate fleet 2", "revoke fleet 3", "enrol fleet --replace 3", "rotate fleet 100"] {
+        run(folder.path(), command);
+    }
+    let flash = fs::read(folder.path().join("fleet/nodes/100/credentials.bin")).unwrap();
+    let credentials = embermesh_trust::Image::read(&flash).unwrap().credentials;
+    let keys_of =
+        |post| Vec::from_iter(credentials.roster().generations(embermesh_bundle::NodeId(post)).map(|it| it.generation));
+    assert!(flash.len() <= 4096 && credentials.certificate().is_leaf && credentials.posts().count() == 30);
+    assert_eq!((&keys_of(1)[..2], keys_of(2), keys_of(3)), (&[12, 11][..], vec![1, 0], vec![1]));
+    assert_eq!(credentials.decrees().len(), 1);
+}
+
+#[test]
+fn posts_that_outgrow_a_leafs_image_stop_only_a_command_that_needs_one_and_that_changes_nothing() {
+    let folder = posts_and_a_leaf(1);
+    let read = |path: &str| fs::read(folder.path().join("fleet/nodes").join(path)).unwrap();
+    let image = read("100/credentials.bin");
+    let list = String::from_iter((2..50).map(|post| format!("{post},post\n")));
+    fs::write(folder.path().join("list.csv"), format!("node,role\n{list}")).unwrap();
+    run(folder.path(), "enrol fleet --list list.csv");
+    let before = read("1/credentials");
+    fails(folder.path(), "enrol fleet --node 101 --role leaf", "leaf 101 has room for 4096 bytes");
+    assert!(read("1/credentials") == before && read("100/credentials.bin") == image);
+}

@@ -239,7 +239,15 @@ impl Fleet {
             Role::Drone => false,
         };
         let is_concerned = |it: &&Member| !it.is_vacant() && (posts_changed || has_new_list(it) || has_new_keys(it));
-        let concerned: Vec<&Member> = members.values().filter(is_concerned).collect();
+        let mut concerned = Vec::new();
+        for member in members.values().filter(is_concerned) {
+            match member.is_leaf.then(|| leaf::image(&self.authority, member, &register)) {
+                Some(Err(no_room)) if has_new_keys(member) || has_moved(member) => return Err(no_room),
+                // It keeps its old image, and learns of the posts' new keys from their announcements.
+                Some(Err(_)) => {}
+                _ => concerned.push(member),
+            }
+        }
         let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
         writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &register)))?;
         for member in concerned {
@@ -310,10 +318,10 @@ impl Fleet {
         let Register { roster, revocations, list } = register;
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-        let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
         if member.is_leaf {
-            return leaf::write_image(&folder, member, credentials, revocations);
+            return leaf::write_image(&folder, &leaf::image(&self.authority, member, register)?);
         }
+        let mut credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
         let mut decrees = revocations.clone();
         if let Some(joint) = &self.joint {
             credentials = self.authority.give_joint_key(&credentials, joint.generation);
