@@ -206,3 +206,20 @@ fn doubts_from_hundreds_of_starts_leave_room_for_the_readings_of_later_ones() {
     let later = boot_for_each(&mut mesh, 100);
     assert!(mesh.received(1) == sorted(later), "{} came", mesh.delivered(1).len());
 }
+
+#[test]
+fn a_first_task_does_not_wait_for_the_expired_ones_of_many_later_starts() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Truck]);
+    mesh.connect(1, 3);
+    let mut live = Vec::new();
+    for _ in 0..24 {
+        mesh.act(1, POWER_CUT);
+        mesh.task(1, 2, 25.0);
+        live.push(mesh.task(1, 2, DAY_S));
+        mesh.run_for(0.3);
+    }
+    mesh.run_for(90.0);
+    mesh.act(1, [Action::Kill]);
+    mesh.meet(2, 3, 120.0);
+    assert_eq!(mesh.delivered(2), live);
+}

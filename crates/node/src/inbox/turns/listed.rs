@@ -1,7 +1,6 @@
 //! Tasks that a device has seen listed, and has not had. The task that listed them may end first, and an issuer that has
 //! lost its disk lists them no more. So the device remembers them, and new tasks wait as if they had listed them.
 
-use embermesh_api::STARTS_NAMED;
 use embermesh_bundle::wire_struct;
 use embermesh_clock::{Age, Stamp};
 use embermesh_vault::{Note, NoteSlot};
@@ -80,7 +79,8 @@ impl Listings {
             new.extend(cut(*span, &missing).take(MOST_LISTINGS.saturating_sub(known.len() + new.len())));
         }
         if !new.is_empty() {
-            let knew = first_starts(Descent::of(by, order, false).earlier.into_iter(), STARTS_NAMED);
+            // The tasks of a start that was left out would wait for later ones.
+            let knew = first_starts(Descent::of(by, order, false).earlier.into_iter(), usize::MAX);
             let listing = |span| Listing { by, knew: knew.clone(), stamp, issued_s: order.issued_s, span };
             self.save_listings(clerk, by.source, known.iter().cloned().chain(new.into_iter().map(listing)).collect());
         }
