@@ -167,3 +167,18 @@ fn a_mirror_that_restarts_lets_go_of_an_alert_that_was_cancelled_once_served() {
     assert_eq!(mesh.outcomes(id), [InDoubt]);
     assert!(!mesh.holds(3, id), "its mirror still owes it");
 }
+
+#[test]
+fn a_task_that_expired_before_a_cancelled_one_holds_up_no_later_one_that_a_mirror_brings() {
+    for cancel_after_s in [3.0, 40.0] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        mesh.connect(1, 3);
+        let [_, cancelled, .., live] = [15.0, DAY_S, 15.0, 15.0, 15.0, 15.0, DAY_S].map(|it| mesh.task(1, 2, it));
+        mesh.run_for(cancel_after_s);
+        mesh.call(1, Request::Cancel(cancelled));
+        mesh.run_for(60.0);
+        mesh.act(1, [Kill]);
+        mesh.meet(2, 3, 120.0);
+        assert_eq!(mesh.delivered(2), [live], "{cancel_after_s}");
+    }
+}

@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use embermesh_api::Refusal;
-use embermesh_bundle::{FlowId, MessageId, NodeId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq, Wire};
 use embermesh_wire::control::Control;
 
 use super::Source;
 use super::fate::Awaited;
 use super::questions::ASK_AGAIN_AFTER;
+use super::spans::LISTED_SINGLY;
+use crate::flow::every_epoch_of;
 
 /// Well within the time in which a cancellation is to have a second disk. One that cannot go is tried this often.
 pub const CANCELLATIONS_GATHER_FOR: Duration = Duration::from_secs(2);
@@ -35,6 +37,30 @@ impl Source<'_> {
             let inquiry = self.outbox.inquiries.flows.entry(id.flow).or_default();
             (inquiry.question, inquiry.times_asked) = (Some(question), 1);
             (inquiry.repeat_at, inquiry.is_outdated) = (now + ASK_AGAIN_AFTER.first, is_outdated);
+        }
+    }
+
+    /// Later tasks may [list](super::spans) short tasks with the end of a long one, whose own list has their true ends. If that
+    /// is cancelled, its cancellation is repeated along with those that expire. With a route, a question is enough.
+    pub(super) fn gather_expired_before_cancelled(&mut self, id: FlowId) {
+        if id.class != Class::Task || self.io.mesh.router().route(id.destination).is_some() {
+            return;
+        }
+        let is_alive = |one: &&Awaited| self.io.clock.age(one.stamp).least < one.lifetime_ms.into();
+        let may_be_merged = |one: &&Awaited| {
+            let far_behind = one.pieces().end + LISTED_SINGLY as Seq;
+            let mut flows = self.io.flows.range(every_epoch_of(id));
+            flows.any(|(&other, flow)| flow.held().last() >= Some(if other == id { far_behind } else { 0 }))
+        };
+        let unanswered = || self.outbox.fates.awaited_in(id).filter(|one| one.told.awaits_a_first_answer());
+        let Some(cancelled) = unanswered().filter(is_alive).filter(may_be_merged).last() else { return };
+        let Some(inquiry) = self.outbox.inquiries.flows.get_mut(&id) else { return };
+        let expired = unanswered().take_while(|one| one.id < cancelled.id).filter(|one| !is_alive(one));
+        let untold = expired.map(|one| one.id.seq).collect::<Ranges>().without(&inquiry.told_with_cancelled);
+        if !untold.is_empty() {
+            inquiry.told_with_cancelled.add(&untold);
+            inquiry.cancelled.add(&untold);
+            inquiry.cancelled.insert_one(cancelled.id.seq);
         }
     }
 

@@ -26,6 +26,8 @@ pub struct Inquiry {
     pub has_more: bool,
     /// The messages whose cancellations are [untold](super::cancellations).
     pub cancelled: Ranges,
+    /// The expired tasks that a cancellation has been repeated for.
+    pub told_with_cancelled: Ranges,
 }
 
 #[derive(Default)]
@@ -76,8 +78,8 @@ impl Inquiries {
 
     /// Asks now, even if an earlier question is still on its way.
     pub fn inquire_afresh(&mut self, id: FlowId, now: Instant) {
-        if let Some(Inquiry { cancelled, .. }) = self.remove(id) {
-            self.put(id, Inquiry { cancelled, ..Inquiry::default() }, now);
+        if let Some(Inquiry { cancelled, told_with_cancelled, .. }) = self.remove(id) {
+            self.put(id, Inquiry { cancelled, told_with_cancelled, ..Inquiry::default() }, now);
         }
         self.inquire_by(id, now);
     }

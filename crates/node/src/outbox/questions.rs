@@ -48,6 +48,7 @@ impl Source<'_> {
                 continue;
             }
             self.reporter().warn_of_cancelled(id);
+            self.gather_expired_before_cancelled(id);
             self.tell_cancelled(id);
             let mut inquiry = self.outbox.inquiries.flows[&id].clone();
             if id.is_for_any_post() {

@@ -7,7 +7,7 @@ use embermesh_bundle::{Epoch, Seq};
 use embermesh_wire::piece::Span;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
-const LISTED_SINGLY: usize = 4;
+pub const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
 

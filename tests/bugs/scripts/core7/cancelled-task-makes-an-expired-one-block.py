@@ -11,8 +11,11 @@ Got: it waits for the first task until the cancelled one would have ended, which
 Cause: `OpenTasks::push` in crates/node/src/outbox/spans.rs merges a task into the span of a later, longer one, "since its own list
 knows better". But a cancelled task is dropped with its list. The question that would close the first task is never written either:
 with no route, `ask_about` in questions.rs adds none for an hour while the cancellation waits, and such a question has no mirror.
+BURNS=1 destroys the post once the cancellation has its second copy, which is meant to be before the first task expires.
 """
 
+import os
+import signal
 import sys
 import time
 
@@ -30,9 +33,14 @@ for _ in range(3 if CONTROL else 4):
 live = post.send(3, "task", lifetime_s=86400)
 time.sleep(3)
 need(post.call(f"/v1/messages/{wrong}/cancel", b"") == {}, "the cancellation was refused")
-time.sleep(60)
-need(post.outcomes(brief) == ["overdue"], "the first task did not end")
-need(post.call("/v1/status")["on_one_disk"] == 0, "the truck did not take second copies")
+if os.environ.get("BURNS"):
+    need(until(lambda: post.call("/v1/status")["on_one_disk"] == 0, 30), "the truck did not take second copies")
+    post.kill(signal.SIGKILL)
+    time.sleep(60)
+else:
+    time.sleep(60)
+    need(post.outcomes(brief) == ["overdue"], "the first task did not end")
+    need(post.call("/v1/status")["on_one_disk"] == 0, "the truck did not take second copies")
 wires.cut(1, 2)
 wires.join(2, 3)
 need(until(lambda: sensor.got(wrong, "skipped"), 60), "the cancellation did not come")
