@@ -106,8 +106,12 @@ impl<F: NorFlash> Log<F> {
 
     /// Whether a third of the room that readings may take is in use.
     pub fn is_filling(&self) -> bool {
-        3 * self.pages.iter().map(|page| page.cargo_bytes).sum::<usize>()
-            >= self.most_pages(Tier::Reading) * Self::PAGE_BYTES
+        3 * self.pages.iter().map(|page| page.cargo_bytes).sum::<usize>() >= self.room_of(Tier::Reading)
+    }
+
+    /// How many bytes this tier and those before it may take.
+    pub fn room_of(&self, tier: Tier) -> usize {
+        self.most_pages(tier) * Self::PAGE_BYTES
     }
 
     pub fn is_broken(&self) -> bool {

@@ -87,9 +87,13 @@ impl Outbox {
         lifetime: Duration,
         body: &[u8],
     ) -> Result<MessageId, Refusal> {
-        let (now, posts) = (store.now(), store.keyring.other_posts());
-        let nearest = store.books.general.post.filter(|post| posts.contains(post)).or(posts.first().copied());
-        let post = to.or(nearest).filter(|post| posts.contains(post)).ok_or(Refusal::NoSuchPost)?;
+        let (now, valid, known) = (store.now(), store.keyring.other_posts(), store.keyring.posts());
+        let choose = |posts: &[NodeId]| {
+            let nearest = store.books.general.post.filter(|post| posts.contains(post)).or(posts.first().copied());
+            to.or(nearest).filter(|post| posts.contains(post))
+        };
+        // An alert is not encrypted, so it can wait for a revoked post's successor.
+        let post = choose(&valid).or(choose(&known).filter(|_| class == Class::Alert)).ok_or(Refusal::NoSuchPost)?;
         if body.len() > MAX_BODY_BYTES {
             return Err(Refusal::TooLarge);
         } else if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {

@@ -24,6 +24,7 @@ use crate::errands::{Batch, SpentErrand};
 use crate::flow::OwnFlow;
 use crate::issuer::Issuer;
 use crate::log::{Log, Tier, Unwritten};
+use crate::medium::Medium;
 
 /// What the application has read is written after this long, unless its part changes sooner.
 const READS_SAVED_WITHIN: Duration = Duration::from_secs(30);
@@ -176,7 +177,17 @@ impl<F: NorFlash> Store<F> {
         });
     }
 
+    /// Batches can last for a month, so they leave half of their tier's room to readings and answers.
     pub fn set_aside(&mut self, errands: Vec<SpentErrand>) -> Result<(), Unwritten> {
+        let ((log, judge), mut bytes) = (self.log_and_judge(), 0);
+        log.scan(&mut |record| {
+            let tier = judge.tier_of(record);
+            bytes += tier.filter(|_| record[0] == ERRANDS).map_or(0, |_| Medium::<F>::room_for(record.len()));
+            ControlFlow::Continue(tier)
+        });
+        if 2 * bytes >= log.room_of(Tier::Control) {
+            return Err(Unwritten::Full);
+        }
         let batch = record(ERRANDS, &Batch { number: self.last_batch + 1, errands });
         self.append(&[&batch, &batch], Tier::Control)?;
         self.last_batch += 1;

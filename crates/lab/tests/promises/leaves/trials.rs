@@ -136,6 +136,39 @@ fn a_repeat_under_the_oldest_of_many_keys_is_skipped() {
     assert_eq!(ran(&mut mesh, leaf), sent);
 }
 
+#[test]
+fn keys_leave_room_for_readings_and_for_naming_the_task_that_waits() {
+    let (mut mesh, leaf) = star(1, 24 << 10);
+    let sent = Vec::from_iter((0..400).map(|number| {
+        mesh.run_for(20.0);
+        order(&mut mesh, 1, leaf, &format!("order-{number}"))
+    }));
+    mesh.run_for(600.0);
+    let count = ran(&mut mesh, leaf).len();
+    assert!(count >= 150, "{count}");
+    let readings = Vec::from_iter((0..40).map(|_| reading(&mut mesh, leaf, 1, MONTH)));
+    mesh.run_for(600.0);
+    assert_eq!(mesh.delivered(1), readings);
+    assert_eq!(mesh.status(1).blocking_tasks.first(), sent.get(count));
+}
+
+/// An open bug: the posts' books lie among the keys in every page that a reading may enter, and never move out.
+#[test]
+#[should_panic(expected = "it holds almost nothing")]
+fn the_books_of_twelve_posts_leave_room_for_readings_in_the_least_flash() {
+    let (mut mesh, leaf) = star(12, 24 << 10);
+    for start in 0..40 {
+        (1..leaf).for_each(|post| _ = order(&mut mesh, post, leaf, &format!("order-{start}")));
+        mesh.run_for(120.0);
+        let send = |it: &mut embermesh_leaf::Leaf<_>, now| {
+            (0..4).for_each(|_| _ = it.send_reading(now, None, MONTH, &[0; 300]).expect("it holds almost nothing"));
+        };
+        mesh.mesh().with_leaf(NodeId(leaf), send).unwrap();
+        mesh.run_for(200.0);
+        (1..leaf).for_each(|post| mesh.act(post, [Action::Kill, Action::Start]));
+    }
+}
+
 /// The post is played as its MQTT bridge does.
 #[test]
 fn tasks_that_are_booked_again_run_once() {
@@ -284,6 +317,25 @@ fn a_leaf_stops_seeking_a_revoked_post() {
         mesh.mesh().leaf(NodeId(leaf)).unwrap().is_listening()
     };
     assert!((0..6000).filter(is_listening).count() < 60);
+}
+
+#[test]
+fn alerts_for_a_revoked_post_wait_for_its_next_keys() {
+    let (mut mesh, leaf) = star(1, 32 << 10);
+    let post = NodeId(1);
+    mesh.mesh().rotate(post).unwrap();
+    publish(&mut mesh, Ruling::Revoke { node: post, up_to_generation: 0 });
+    mesh.run_for(120.0);
+    let mut sent = Vec::new();
+    let send = |it: &mut embermesh_leaf::Leaf<_>, now| {
+        assert_eq!(it.send_reading(now, None, MONTH, b"41 C"), Err(embermesh_leaf::Refusal::NoSuchPost));
+        sent.extend([None, Some(post)].map(|to| it.send_alert(now, to, MONTH, b"fire").unwrap()));
+    };
+    mesh.mesh().with_leaf(NodeId(leaf), send).unwrap();
+    let certificate = mesh.mesh().fleet().certificate(post);
+    publish(&mut mesh, Ruling::Announce(certificate));
+    mesh.run_for(600.0);
+    assert_eq!(reported(&mut mesh, leaf, Outcome::Delivered), sent);
 }
 
 /// No leaf takes part, but a leaf's post has the same carriers.
