@@ -1098,3 +1098,16 @@ The tables leave out these changes.
 | `test_slow_questions_clear_a_doubt_at_most_timings`, in place of seed 10000000404's own timing | **Stricter on the whole, and looser by one symptom.** The reader played all 120 timings. 0.7.0 fails at 13, each with a doubt that stays. The code of the day fails at 12: 8 with that doubt, and 4 with "messages still on air", which 0.7.0 shows at none. The one of those that was traced is a late control message at 1%, and no loop. The test adds both kinds up, so it would let all 13 be of the new kind. The seed's own timing passes again, and nothing demands that. |
 | `test_season.py`: after a restore, over 100 messages are `in_doubt` and none is unread, where over 100 were unread | **As exact, but of a weaker product.** It still shows that the messages survive, and it now also fails if one would be served unasked. It no longer shows that they can be delivered, since it settles none. On real processes a record settled 100,000 such messages, and 5,559 in a full store, and each was served once. |
 | `restored-post-runs-an-old-task-after-a-newer.py` accepts a named wait, where the finder's script demanded a skip | **Looser.** It is as strict about the order, and failed on 0.7.0 twice in two runs. But it passes where later tasks wait for an operator, which the original did not. **The claim is true of the device, and not of this script's post.** Without trusting clocks, the device cannot tell this history from one in which "land" came from an earlier lost disk, and there a skip would drop the newer task. But this script's backup is of a disk that had never been lost, so its post could tell, as [the design](backups-and-retirement.md#the-mark-of-a-backup) admits. The wait is thus a choice here, and no limit. It also costs the other history: on real processes, 0.7.0 ran that newer task at once, and it now waits to be cancelled. |
+
+### The leaf's RAM under QEMU, read by a second reader, a model
+
+| check | verdict |
+| --- | --- |
+| f5b7587e raises the QEMU firmware's RAM from 64 to 96 KiB, and its heap from 40 to 64 KiB. | **Looser, and the test did not need it.** Its one post takes 25 to 28 kB of heap and 19 kB of stack, and a backlog of 540 takes 32 kB of heap. The test would have missed a heap that doubled. It now demands 40 KiB of heap and 24 KiB for the rest again. |
+| The manual asks for 88 KiB, where 0.7.0 said to allow 64 kB. | **A weaker promise, but a true one,** and the changelog says so. With twelve posts, the heap reached 48 to 57 kB on a 64-bit computer, and that of 0.7.0 reached 62 kB. A chip with 64 KiB no longer meets the manual. Nothing plays twelve posts on the firmware's own allocator. |
+
+That reader also changed the following, which nobody else has read yet.
+
+| check | change |
+| --- | --- |
+| `test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents` waited 120 s for the last receipts. | It relied on its small store asking for them at once. Since f5b7587e that depends on the bytes in use and not on the pages, so the post may hold them for 130 s, and 3 of 5 runs failed. The messages still have 120 s. The receipts have 250 s more, which is **looser**. To count pages again would have changed the timing on air. |

@@ -21,8 +21,8 @@ FIRST_PORT = 11_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:]
 PORTS = itertools.cycle(range(FIRST_PORT, FIRST_PORT + 400))
 
 
-def eventually(holds):
-    deadline = time.monotonic() + PATIENCE_S
+def eventually(holds, due_in_s=0):
+    deadline = time.monotonic() + due_in_s + PATIENCE_S
     while not (value := holds()):
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.02)

@@ -21,7 +21,8 @@ from modems import Mock, SerialMock
 
 POST, RELAY, LEAF = 1, 2, 3
 MESSAGES_A_START = 12
-STORE_BYTES = 28 << 10  # So small that its pages are used again, and that the leaf wants its receipts at once.
+STORE_BYTES = 28 << 10  # So small that its pages are used again.
+RECEIPTS_WAIT_S = 130  # A post holds them back for so long, unless a third of the leaf's room is in use.
 MODEM = "rate_bps = 50000\nmtu = 240\noverhead_us = 2000\njitter_ms = 50\n"
 
 
@@ -123,11 +124,16 @@ def test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents
     eventually(lambda: len(board.said("accepted")) == accepted + MESSAGES_A_START)
     reader = Reader(post)
 
+    def has_read_all() -> bool:
+        reader.read()
+        return dict(reader.came).keys() >= {message for message, _ in board.said("accepted")}
+
     def has_settled() -> bool:
         reader.read()
         return board.has_receipts_for_all()
 
-    eventually(has_settled)
+    eventually(has_read_all)
+    eventually(has_settled, RECEIPTS_WAIT_S)
     eventually(lambda: outcomes(post).keys() == tasks.keys())
 
     assert len(dict(reader.came)) == len(reader.came)
@@ -144,6 +150,8 @@ def test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents
         peaks = [[int(first), *map(int, rest.split())] for first, rest in board.said("memory")]
         statics, heap, stack = map(max, zip(*peaks, strict=True))
         print(f"RAM: {statics + heap + stack} bytes, of which {heap} are heap and {stack} stack")
+        # The firmware has room for twelve posts, which would hide what it takes for one.
+        assert heap <= 40 << 10 and statics + stack <= 24 << 10
 
 
 def test_the_firmware_drains_a_full_store(rig: Rig, channel: list[Mock]) -> None:
