@@ -45,6 +45,8 @@ fn ordinary_exports_give_what_a_plain_list_does() {
     let usual = data(7, "no", "Hut &amp; well");
     let table = "<META a=b><table><tr><td>Hut<tr><td><table><tr><td>node</td><td>7,000000</td></tr><TR><TH>role<TD>post\
         <tr><td>issuer</td><td>&lt;Null&gt;</td></tr><tr><td>ISSUER</td><td>no</td></tr></table></table>";
+    let translated =
+        data(7, "no", "").replacen("<Data", "<x:name><x:lang>Hut</x:lang><x:lang>Cabane</x:lang></x:name><Data", 1);
     let collection = format!(r#"{{"type": "GeometryCollection", "geometries": [{JSON_POINT}]}}"#);
     for (name, text) in [
         ("a.kml", placemark(&(data(7, "<![CDATA[no]]>", "H&#117;t <![CDATA[&]]> <b>well</b>") + POINT))),
@@ -52,6 +54,7 @@ fn ordinary_exports_give_what_a_plain_list_does() {
         ("a.kml", placemark(&(usual.clone() + &POINT.replace(',', ", ")))),
         ("a.kml", placemark(&(usual.clone() + &POINT.replace("<c", "<gx:altitudeMode>x</gx:altitudeMode><c")))),
         ("a.kml", placemark(&format!("<name>Hut & well</name><description><![CDATA[{table}]]></description>{POINT}"))),
+        ("a.kml", placemark(&format!("<name>Hut & well</name>{translated}{POINT}"))),
         ("a.geojson", geojson(&feature(7, r#""issuer": false"#, &collection))),
         ("a.geojson", geojson(&feature(7, r#""issuer": 0, "POINT_X": -122.7501, "POINT_Y": 38.5"#, "null"))),
         ("a.csv", "node;role;issuer;name;POINT_X;POINT_Y\n7;post;no;Hut & well;\u{2212}122,7501;38,5".into()),

@@ -87,6 +87,7 @@ impl Post {
             [settings.mqtt.as_ref().map(|_| Outlet::Mqtt), settings.webhook.as_ref().map(|_| Outlet::Webhook)];
         let remind_after = settings.remind_after_s.map_or(DEFAULT_REMIND_AFTER, |after| after.0);
         picture.alarms.open(outlets.into_iter().flatten(), remind_after);
+        shelf.has_met_damage().then(|| picture.queue_lost_alarms());
         // Any node may have a console, but only posts share their picture.
         let is_a_post = daemon.credentials().certificate().role == Role::Post;
         if is_a_post {

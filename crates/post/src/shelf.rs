@@ -172,6 +172,11 @@ impl Shelf {
         Ok(())
     }
 
+    /// Whether rows may be missing.
+    pub fn has_met_damage(&self) -> bool {
+        self.store.damaged_records() > 0
+    }
+
     /// Takes effect with the next write.
     pub fn clear(&mut self) {
         self.records.drain().for_each(|(_, id)| self.store.remove(id));

@@ -85,7 +85,7 @@ pub fn watch(post: Post, outlet: Outlet, is_spare: bool) -> impl Future<Output =
     async move {
         loop {
             let (backlog, given_up) =
-                post.with(|picture, now| (picture.review_alarms(outlet, now), picture.alerts.given_up));
+                post.with(|picture, now| (picture.review_alarms(outlet, now), picture.alerts.given_up()));
             (backlog.all == 0).then(|| post.troubles.end(part_of(outlet)));
             match backlog.late {
                 late @ 1.. if !is_spare => post.troubles.begin(

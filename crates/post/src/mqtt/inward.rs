@@ -29,6 +29,7 @@ use super::submitting::{Heading, RETRY_AFTER, message_in, order_in, submit};
 use super::{prodding, to_json, unclaimed};
 use crate::Post;
 use crate::clock::Moment;
+use crate::follow::hang::unless_hung;
 use crate::troubles::Part;
 
 /// Well under what the session reads, so a payload within it was not cut short.
@@ -108,7 +109,7 @@ impl Inward {
             (self.objection, self.is_outclaimed) = (Some(self.object_to(other)), true);
             let is_ceded = self.is_ceded(&self.send_topic);
             self.post.with(|picture, _| picture.intake.is_ceded.insert(root, is_ceded));
-            let _ = self.post.save().await;
+            let _ = unless_hung(&self.post, self.post.save()).await;
             return Ok(());
         }
         if claim.is_none() && broker.can_retain() && !self.lasting.is_claiming.swap(true, Relaxed) {
@@ -159,7 +160,8 @@ impl Inward {
                     // A new session has given nothing to a post that is lost.
                     (!is_resumed).then(|| picture.intake.catch_up(now));
                 });
-                let _ = self.post.save().await;
+                // No alarm is published until the claim is settled.
+                let _ = unless_hung(&self.post, self.post.save()).await;
             }
             if self.is_unclaimed() {
                 broker.subscribe(&format!("{}/reply", self.topic)).await?;

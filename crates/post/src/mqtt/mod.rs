@@ -48,6 +48,7 @@ use self::marks::Marks;
 use self::outward::Reader;
 use self::publisher::Publisher;
 use self::session::{Door, Memory, Session, Sieve};
+use crate::follow::hang::unless_hung;
 use crate::picture::Log;
 use crate::troubles::Part;
 use crate::{Post, settings};
@@ -127,10 +128,11 @@ impl Bridge {
             Reader::new(self.post.clone(), log, publisher, recorder)
         });
         loop {
+            let mut is_settled = true;
             for reader in &mut readers {
-                reader.acknowledge().await;
+                is_settled &= unless_hung(&self.post, reader.acknowledge()).await.is_some();
             }
-            let Err(failure) = self.serve(&mut readers).await;
+            let Err(failure) = self.serve(&mut readers, is_settled).await;
             let trouble = format!("messages wait here for {}: {failure:#}", self.door.address());
             self.post.troubles.begin(Part::Broker, trouble);
             // Two posts that cut each other's claims short must not come back in step.
@@ -138,7 +140,8 @@ impl Bridge {
         }
     }
 
-    async fn serve(&mut self, [inbox, reports]: &mut [Reader; 2]) -> Result<Infallible> {
+    /// Unless `is_settled`, the readers have yet to acknowledge what was taken. Alarms do not wait for that.
+    async fn serve(&mut self, [inbox, reports]: &mut [Reader; 2], is_settled: bool) -> Result<Infallible> {
         let mut inward =
             Inward::new(self.post.clone(), &self.topic, &self.client_id, self.may_send, self.lasting.clone());
         if self.may_send {
@@ -175,8 +178,8 @@ impl Bridge {
             tokio::select! {
                 failure = listen => failure,
                 failure = alarms.publish_to(&broker) => failure,
-                failure = inbox.publish_to(&broker) => failure,
-                failure = reports.publish_to(&broker) => failure,
+                failure = resume(inbox, is_settled, &broker) => failure,
+                failure = resume(reports, is_settled, &broker) => failure,
                 failure = inward.serve(&broker, publications) => failure,
             }
         };
@@ -212,6 +215,13 @@ impl Bridge {
         }
         Ok(())
     }
+}
+
+async fn resume(reader: &mut Reader, is_settled: bool, broker: &session::Broker) -> Result<Infallible> {
+    if !is_settled {
+        reader.acknowledge().await;
+    }
+    reader.publish_to(broker).await
 }
 
 /// Hears acknowledgements ahead of the tasks that wait, and notes which tasks this start is the first to be given.

@@ -162,6 +162,13 @@ impl Picture {
         self.alerts.unpaged = Some(unpaged.map(|(&(_, number), _)| number).collect());
     }
 
+    /// For a folder in which damage may have taken rows of the queue. Each alert that waits for an operator is owed something.
+    pub fn queue_lost_alarms(&mut self) {
+        let waiting = self.alerts.newest_first().filter(|(_, alert)| !alert.acknowledged).map(|(number, _)| number);
+        self.alerts.heirs = waiting.collect();
+        self.queue_alarms();
+    }
+
     /// Puts the alerts that have come since the last call in the queue.
     pub(super) fn queue_alarms(&mut self) {
         let Alarms { queue, lines, remind_after } = &mut self.alarms;

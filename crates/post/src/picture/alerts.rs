@@ -39,7 +39,7 @@ pub struct Alerts {
     /// Those whose first alarm some outlet has yet to take. Absent if there is no outlet.
     pub(super) unpaged: Option<BTreeSet<u64>>,
     /// How many that waited for an operator have been forgotten for want of room, since the last acknowledgement.
-    pub given_up: u64,
+    given_up: Table<(), u64>,
     /// Those that have made way for others, and whose facts must go too.
     pub forgotten: Vec<Print>,
     /// The numbers of those that have yet to be queued as alarms.
@@ -119,7 +119,7 @@ impl Alerts {
         Ok(Self {
             acknowledged: table.iter().filter(|(_, alert)| alert.acknowledged).map(|(&number, _)| number).collect(),
             unpaged: None,
-            given_up: 0,
+            given_up: Table::load("alerts_given_up", saved)?,
             heirs: Vec::new(),
             wall_lead_ms: 0,
             most_waiting: MOST_WAITING_ALERTS,
@@ -138,6 +138,7 @@ impl Alerts {
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.table.take_rows(which, out);
+        self.given_up.take_rows(which, out);
     }
 
     pub fn get(&self, number: u64) -> Option<&Alert> {
@@ -234,7 +235,7 @@ impl Alerts {
         let Some(alert) = self.table.edit(&number) else { return };
         (alert.acknowledged, alert.acknowledged_by) = (true, by);
         if self.acknowledged.insert(number) {
-            self.given_up = 0;
+            self.given_up.remove(&());
         }
     }
 

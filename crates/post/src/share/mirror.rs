@@ -306,6 +306,8 @@ impl Picture {
             (&Key::Alert(print), Value::Removed) => match self.alerts.with_print(print) {
                 // The other post had not heard of an acknowledgement, and takes the alert back in.
                 Some((number, alert)) if !self.has_heirs(alert) => self.publish_alert(number, now),
+                // If it were told again, it would be withdrawn again without end.
+                Some((_, alert)) if !self.is_spare(alert) => {}
                 _ => self.alerts.withdraw(print),
             },
             (&Key::Acknowledgement(print), Value::Acknowledgement(by)) => {

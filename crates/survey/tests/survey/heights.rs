@@ -126,6 +126,17 @@ fn a_void_on_a_path_is_never_passed_over_in_silence() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the sea is taken for a margin")]
+fn a_link_crosses_a_bay_between_bluffs() {
+    let is_served = |void| {
+        let height = |column| if (POST + 5..POST + 15).contains(&column) { 0.0 } else { 40.0 };
+        plan(Declared { void, ..Declared::default() }, height).unwrap().sensors[0].service.is_some()
+    };
+    assert!(is_served("-9999"));
+    assert!(is_served(""), "the sea is taken for a margin");
+}
+
 fn whole() -> Vec<u8> {
     tile(Declared { void: "-99", band: &in_unit("ft"), ..Declared::default() }, |_| 1000.0)
 }

@@ -101,6 +101,8 @@ impl Walk {
             (("Placemark", _), "description") => placemark.description = text,
             (("Data", name), "value") => placemark.data.push((name.into(), text)),
             (_, "SimpleData") => placemark.data.push((name, text)),
+            // It may hold the name in several languages, so the placemark's own comes first.
+            (("ExtendedData", _), "name") => _ = placemark.name.get_or_insert(text),
             // KML lets extended data be in a namespace of its own.
             (("ExtendedData", _), tag) if !["Data", "SchemaData"].contains(&tag) => {
                 placemark.data.push((tag.into(), text))

@@ -1,7 +1,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use embermesh_api::Delivery;
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::{Class, NodeId, Role};
 
 use super::Outlet::{Mqtt, Webhook};
 use super::*;
@@ -88,7 +88,7 @@ fn a_front_beyond_the_tables_usual_size_is_paged_whole_and_stays_listed() {
         let mut picture = post_with(&[Webhook], 1, &picture.take_rows(Which::All));
         picture.hear(&alert(2, nodes * each), false, NOW);
         assert_eq!(page(&mut picture, Webhook, NOW, |_| Outcome::Taken).len(), 12_001);
-        assert_eq!((picture.alerts.newest_first().count(), picture.alerts.given_up), (12_001, 0));
+        assert_eq!((picture.alerts.newest_first().count(), picture.alerts.given_up()), (12_001, 0));
 
         picture.alerts.acknowledge(u64::MAX, None, &OPERATOR);
         picture.hear(&alert(9999, 0), false, NOW);
@@ -102,7 +102,52 @@ fn a_post_that_can_hold_no_more_counts_what_it_gives_up_and_keeps_a_quiet_nodes_
     picture.alerts.most_waiting = MOST_ALERTS;
     picture.hear(&alert(2, 0), false, NOW);
     (0..MOST_ALERTS + 4).for_each(|seq| picture.hear(&alert(3, seq), false, NOW));
-    assert_eq!((picture.alerts.given_up, picture.alerts.of_node(NodeId(2)).count()), (5, 1));
+    assert_eq!((picture.alerts.given_up(), picture.alerts.of_node(NodeId(2)).count()), (5, 1));
+
+    let mut picture = post(&picture.take_rows(Which::All));
+    assert_eq!(picture.alerts.given_up(), 5);
+    picture.alerts.acknowledge(u64::MAX, Some(NodeId(2)), &OPERATOR);
+    assert_eq!(post(&picture.take_rows(Which::All)).alerts.given_up(), 0);
+}
+
+/// Returns the sources that are paged after damage has taken the queue's rows. Node 3's alert was acknowledged.
+fn paged_after_damage(remind_after: Duration) -> Vec<u32> {
+    let mut picture = post(&[]);
+    (0..2).for_each(|node| hear_a_fire(&mut picture, node, NOW));
+    picture.alerts.acknowledge(u64::MAX, Some(NodeId(3)), &OPERATOR);
+    let mut saved = picture.take_rows(Which::All);
+    saved.retain(|row| !row.name.starts_with("alarms "));
+    let mut picture = post(&saved);
+    picture.alarms.remind_after = remind_after;
+    picture.queue_lost_alarms();
+    page(&mut picture, Webhook, NOW, |_| Outcome::Taken).iter().map(|it| source_of(&picture, it.turn)).collect()
+}
+
+#[test]
+fn an_alarm_whose_row_is_damaged_is_still_paged() {
+    assert_eq!(paged_after_damage(MINUTE), [2]);
+}
+
+#[test]
+#[should_panic(expected = "it looks as if it had been paged")]
+fn so_is_one_at_a_post_with_no_reminders() {
+    assert_eq!(paged_after_damage(Duration::ZERO), [2], "it looks as if it had been paged");
+}
+
+#[test]
+#[should_panic(expected = "each dates it by its own clock")]
+fn posts_that_each_raise_one_silence_give_it_one_date() {
+    let [one, other] = [(1, 0), (3, 70)].map(|(number, later_s)| {
+        let mut picture = Picture::load([(NodeId(2), Role::Sensor)].into_iter(), &[], &[]).unwrap();
+        picture.rules.add("silent 10m".parse().unwrap());
+        picture.alarms.open([Webhook], Duration::ZERO);
+        picture.hear(&reading(NodeId(1), 0, Duration::ZERO, "t=20"), false, NOW);
+        let now = NOW.plus(11 * MINUTE + later_s * SECOND);
+        picture.judge_silences(NodeId(number), NOW, now);
+        picture.next_try(Webhook, now).unwrap().particulars
+    });
+    assert_eq!(one.message, other.message);
+    assert_eq!(one.shared_ms, other.shared_ms, "each dates it by its own clock");
 }
 
 #[test]
@@ -211,6 +256,37 @@ fn what_a_consumers_queue_has_lost_comes_again_within_seconds() {
         let pages = pages_of_a_consumer(SECOND / 2, Some(NOW.plus(lost_at_s * SECOND)));
         let soon = pages.iter().filter(|(at, _)| *at < NOW.plus(MINUTE)).map(|(_, node)| node);
         assert_eq!(BTreeSet::from_iter(soon).len(), 100, "lost at {lost_at_s} s");
+    }
+}
+
+#[test]
+fn every_first_alarm_reaches_each_outlet_within_minutes_through_crashes_and_failures() {
+    for seed in 0..300 {
+        let (mut dice, mut picture, mut now) = (Dice::new(seed), post(&[]), NOW);
+        let (mut saved, mut taken, mut fires) = (Vec::new(), BTreeSet::new(), 0);
+        for step in 0..200 {
+            now = now.plus(dice.pick(&[0, 1, 20]) * SECOND);
+            match dice.below(if step < 100 { 6 } else { 1 }) {
+                0 | 1 => {
+                    let outlet = dice.pick(&[Mqtt, Webhook]);
+                    for _ in 0..3 {
+                        let Some(Try { turn, .. }) = picture.next_try(outlet, now) else { break };
+                        let outcomes = [Outcome::Taken, Outcome::Queued, Outcome::Unanswered, Outcome::Refused, DOWN];
+                        let outcome = dice.pick(&outcomes[..if step < 100 { outcomes.len() } else { 1 }]);
+                        let print = picture.alerts.get(turn.number).unwrap().print;
+                        taken.extend((outcome == Outcome::Taken && turn.reminder == 0).then_some((outlet, print)));
+                        picture.handle_outcome(outlet, turn, outcome, now);
+                    }
+                }
+                2 => fires += 1,
+                3 => saved = picture.take_rows(Which::All),
+                4 => picture = post(&saved),
+                _ => {}
+            }
+            // After a crash, the node shows again what the post had not saved.
+            (0..fires).for_each(|node| hear_a_fire(&mut picture, node, now));
+        }
+        assert_eq!(taken.len(), 2 * fires, "seed {seed}");
     }
 }
 

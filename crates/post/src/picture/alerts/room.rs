@@ -11,6 +11,10 @@ pub const MOST_WAITING_ALERTS: usize = 40_000;
 const PLENTY_OF_ONE_NODE: usize = 100;
 
 impl Alerts {
+    pub fn given_up(&self) -> u64 {
+        self.given_up.get(&()).copied().unwrap_or(0)
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.table.len() >= MOST_ALERTS || self.text_bytes > self.most_text_bytes
     }
@@ -44,7 +48,7 @@ impl Alerts {
             return None;
         }
         self.acknowledged.first().copied().or_else(|| {
-            self.given_up += 1;
+            *self.given_up.edit_or_default(()) += 1;
             its_oldest_paged.or(noisiest.first().copied())
         })
     }

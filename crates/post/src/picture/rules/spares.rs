@@ -117,8 +117,21 @@ impl Picture {
 
     /// Whether another post's withdrawal of an alert may stand. That post may not have known of an acknowledgement.
     pub(crate) fn has_heirs(&self, alert: &Alert) -> bool {
-        let others = Vec::from_iter(self.alerts.of_node(alert.heard.id.flow.source).flat_map(gravities));
+        self.has_graver(alert, |_, _| true)
+    }
+
+    /// A post of 0.7.0 goes by gravity alone, and so withdraws an alert that the next reading would raise again here.
+    pub(crate) fn is_spare(&self, alert: &Alert) -> bool {
+        self.has_graver(alert, |heir, rule| may_give_way(alert, heir, rule) == Some(true))
+    }
+
+    /// Whether there is a graver alert that `will_do`, for each of this one's rules.
+    fn has_graver(&self, alert: &Alert, will_do: impl Fn(&Alert, &str) -> bool) -> bool {
+        let has_one = |&(rule, own): &(&str, Gravity)| {
+            let is_graver = |heir: &&Alert| gravities(heir).iter().any(|&(its, other)| its == rule && other > own);
+            self.alerts.of_node(alert.heard.id.flow.source).filter(is_graver).any(|heir| will_do(heir, rule))
+        };
         let own = gravities(alert);
-        !own.is_empty() && own.iter().all(|(rule, own)| others.iter().any(|(its, other)| its == rule && other > own))
+        !own.is_empty() && own.iter().all(has_one)
     }
 }

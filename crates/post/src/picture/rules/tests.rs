@@ -221,6 +221,29 @@ fn a_fire_that_grows_by_a_rules_second_condition_has_one_more_alert() {
 }
 
 #[test]
+fn a_post_that_ranks_only_by_the_first_condition_withdraws_no_grown_fire_here() {
+    let [mut one, mut old] = [1, 3].map(|number| post_with("rh<15 and t>50", &[], number, &[]));
+    for (seq, body) in ["rh=10 t=51", "rh=12 t=400"].iter().enumerate() {
+        hear(&mut one, seq, seq as u64, body);
+    }
+    one.exchange_with(&mut old, NOW);
+    let grown = old.alerts.newest_first().next().unwrap().1.print;
+    old.withdraw_alert(grown, NOW);
+    one.exchange_with(&mut old, NOW);
+    hear(&mut one, 2, 2, "rh=12 t=400");
+    one.exchange_with(&mut old, NOW);
+    assert_eq!([&one, &old].map(minutes_of_alerts), [vec![0, 1], vec![0]]);
+}
+
+#[test]
+#[should_panic(expected = "each reading has an alert")]
+fn a_slow_sensors_fire_has_one_alert_among_several_posts_though_its_rule_states_no_gap() {
+    let mut picture = post_with("t>60", &[1, 3], 1, &[]);
+    (0..3).for_each(|seq| hear(&mut picture, seq, 30 * seq as u64, "t=70"));
+    assert_eq!(minutes_of_alerts(&picture), [0], "each reading has an alert");
+}
+
+#[test]
 fn an_alert_that_waits_does_not_give_way_to_one_that_was_acknowledged_elsewhere() {
     for (first, second) in [(61, 340), (95, 95), (340, 61)] {
         for is_first_to_ask in [true, false] {
