@@ -227,6 +227,7 @@ fn a_post_that_ranks_only_by_the_first_condition_withdraws_no_grown_fire_here() 
         hear(&mut one, seq, seq as u64, body);
     }
     one.exchange_with(&mut old, NOW);
+    one.take_rows(Which::Changed);
     let grown = old.alerts.newest_first().next().unwrap().1.print;
     old.withdraw_alert(grown, NOW);
     one.exchange_with(&mut old, NOW);
