@@ -1111,3 +1111,14 @@ That reader also changed the following, which nobody else has read yet.
 | check | change |
 | --- | --- |
 | `test_a_leaf_loses_and_repeats_nothing_through_its_own_resets_and_its_parents` waited 120 s for the last receipts. | It relied on its small store asking for them at once. Since f5b7587e that depends on the bytes in use and not on the pages, so the post may hold them for 130 s, and 3 of 5 runs failed. The messages still have 120 s. The receipts have 250 s more, which is **looser**. To count pages again would have changed the timing on air. |
+
+### The checks of alarms, read by a second reader, a model
+
+The reader compared the old and new checks, and planted no fault.
+
+| check | verdict |
+| --- | --- |
+| The four tests of the bridge that call `acknowledge_alerts` | **As strict.** Every assertion stands. A broker that forbids the alarms' topic is still a fault after an acknowledgement. Only an alarm that it calls too large would now be hidden, and none of the four has such a limit. |
+| `a_new_fire_waits_for_no_backlog_…`, in place of `one_that_is_always_refused…` | **Stricter.** It has 2,000 that fail where there was one, two kinds of failure and a restart, and it allows a second. |
+| `each_fire_is_paged_under_one_id_…`, in place of `every_alert_reaches_each_outlet…` | **Stricter** about ids, bodies, faults and a second post. **Looser** in three ways: it has 30 seeds for 300, its last steps are a week apart where they were seconds, and a reminder then stands in for a first alarm. So the old test is back as `every_first_alarm_reaches_each_outlet_…`, which counts only first alarms, and passes. |
+| The exemption `raised_again` in that test | **It loosens nothing that 0.7.0 checked,** and the id and each post's bytes are still demanded. But it excuses a true fault: a post that tells another of an alert and crashes before its save gives the alert a second date. It also excuses that node at both posts until the run ends. The known issues now describe the fault. |
