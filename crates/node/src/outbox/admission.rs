@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId};
 use embermesh_store::Full;
 
 use super::Source;
+use crate::inbox::largest_of;
 use crate::room::PIECE_OVERHEAD;
 
 const MOST_BEYOND_LEVELS: usize = 32;
@@ -35,8 +36,9 @@ impl Source<'_> {
         self.admit_control_like(Class::Reading, destination, bytes)
     }
 
+    /// It goes as high as a task does, but leaves room for the largest alert.
     pub(super) fn admit_urgent_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
-        self.admit_control_like(Class::Task, destination, bytes)
+        self.admit_control_like(Class::Task, destination, bytes + largest_of(Class::Alert) + PIECE_OVERHEAD)
     }
 
     fn admit_control_like(&mut self, class: Class, destination: NodeId, bytes: u64) -> Result<(), Refusal> {

@@ -63,3 +63,17 @@ fn results_for_a_post_that_is_away_leave_room_for_messages_to_another() {
     mesh.run_for(30.0);
     assert_eq!(mesh.received(2), sorted(sent));
 }
+
+/// Each comes too late to share a message with the one before.
+#[test]
+fn slow_cancellations_leave_room_for_an_alert() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Truck, Role::Sensor], &[1]);
+    mesh.connect(1, 2);
+    let readings = Vec::from_iter((0..130).map(|_| mesh.send(1, 3, Class::Reading, &[7; 20], DAY_S).unwrap()));
+    while mesh.send(1, 3, Class::Reading, &READING, DAY_S).is_ok() {}
+    for id in readings {
+        mesh.call(1, Request::Cancel(id));
+        mesh.run_for(3.0);
+    }
+    mesh.send(1, 3, Class::Alert, &[7; 1000], DAY_S).unwrap();
+}
