@@ -1122,3 +1122,14 @@ The reader compared the old and new checks, and planted no fault.
 | `a_new_fire_waits_for_no_backlog_…`, in place of `one_that_is_always_refused…` | **Stricter.** It has 2,000 that fail where there was one, two kinds of failure and a restart, and it allows a second. |
 | `each_fire_is_paged_under_one_id_…`, in place of `every_alert_reaches_each_outlet…` | **Stricter** about ids, bodies, faults and a second post. **Looser** in three ways: it has 30 seeds for 300, its last steps are a week apart where they were seconds, and a reminder then stands in for a first alarm. So the old test is back as `every_first_alarm_reaches_each_outlet_…`, which counts only first alarms, and passes. |
 | The exemption `raised_again` in that test | **It loosens nothing that 0.7.0 checked,** and the id and each post's bytes are still demanded. But it excuses a true fault: a post that tells another of an alert and crashes before its save gives the alert a second date. It also excuses that node at both posts until the run ends. The known issues now describe the fault. |
+
+### The checks of retries and cancellations, read by a second reader, a model
+
+The reader compared the old and new checks, and planted no fault. The first three rows were undone with the refusal `overtaken`, so those checks are again as in 0.7.0.
+
+| check | verdict |
+| --- | --- |
+| The nine tests in `bookings` and `records` that came to expect `overtaken` | **As strict.** Each kept its assertions on what ran and what was reported, and added the refusal. None cut the power just after it, which lost the promised report on real processes. |
+| `tasks_that_are_retried_in_any_order…` | **Looser** in the one of its four ways that has power cuts. There, any order but the first no longer had to run all three tasks. |
+| The audit's excuse for `overtaken` | **Looser** in that it took the issuer's word. The old excuse needed a lost disk and a later task that had run, and the new one would have passed a refusal with no newer task. Stricter in that it excused no accepted retry. |
+| The search's check of cancellations' second copies | It replaces nothing, so it is **stricter than 0.7.0**. It has since become **looser** twice. b74c4716 skips every case that has a modem, even in the range from 12100000000, which does time messages' copies on modems. And where keys change, 125f8268 starts the 30 s for every source only once all keys are known. It also takes a cancellation that has left every disk for one that has arrived. Two tests in `modem_waits` now show the lateness on modems, and are expected to fail. |

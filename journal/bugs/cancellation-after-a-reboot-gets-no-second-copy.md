@@ -11,6 +11,6 @@ the untold ones, and the cancellations and results that no neighbour holds.
 
 **Test.** `cancels::a_cancellation_at_an_issuer_that_has_rebooted_alone_gets_its_second_copy`, and the script of this name. The fault search now times every confirmed cancellation's second copy, in cases that have no modem and no duty cycle.
 It does not hold on the others, where the ordinary ranges do not time a message's second copy either. With a duty cycle, 7 seeds of 1,300 took 80 to 670 s, such as 7000000040 and 8000000120. On a modem whose frames
-come up to 20 s late, 10000000420 took 39 s and 10950000122 took 88 s. I traced none of them.
+come up to 20 s late, 10000000420 took 39 s and 10950000122 took 88 s. I traced none of them. Two tests in `modem_waits` play such radios, and are expected to fail.
 
 **Cost.** A flow with an untold cancellation is reviewed every 2 s, and not every 10 s.

@@ -12,6 +12,6 @@ with their senders. Putting the file's size into the mark would be more exact, b
 Two cases are left. Later tasks that arrive before the waiting one cannot be told from others. And the waiting task itself is always taken, so one of 64 KiB can shut out the largest file
 from a store of under 1 MB. The issuer's status names the task in the first, and cancelling it frees the rest.
 
-**Test.** `waiting_tasks::the_tasks_behind_it_leave_room_for_its_file`, and the script of this name.
+**Test.** `waiting_tasks::the_tasks_behind_it_leave_room_for_its_file`, and the script of this name. `so_does_a_long_task_itself` and `so_do_later_tasks_that_arrive_before_it` are expected to fail.
 
 **Cost.** A carrier that brings more such tasks than the share, and not the file, must come again.

@@ -140,3 +140,32 @@ fn a_dense_mesh_finishes_starting_in_ten_minutes() {
     let unheard = (2..=121).filter(|&sensor| heard.iter().all(|id| id.flow.source != NodeId(sensor))).count();
     assert!(unheard == 0, "{unheard} sensors have yet to be heard");
 }
+
+/// Post 1 cancels a task for an absent device, just after a `fault`. Its neighbour has had a copy for an hour.
+fn assert_a_cancellation_is_copied_in_time(radio: &Radio, fault: &[Action]) {
+    for seed in 1..=20 {
+        let workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]);
+        let mut mesh = Harness::of(Workload { seed, radios: vec![radio.clone()], ..workload }, Options::default());
+        mesh.connect_with_loss(POST, 3, 0.05);
+        let task = mesh.task(POST, 2, DAY_S);
+        mesh.run_for(HOUR_S);
+        assert_eq!(mesh.status(POST).on_one_disk, 0);
+        mesh.act(POST, fault.iter().copied());
+        assert!(matches!(mesh.call(POST, Request::Cancel(task)), Reply::Done));
+        // The neighbour's word takes a while to come back.
+        mesh.run_for(35.0);
+        assert!(mesh.status(POST).on_one_disk == 0, "the cancellation is on one disk at seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cancellation is on one disk")]
+fn a_cancellation_gets_its_second_copy_in_time_at_one_percent_after_a_power_cut() {
+    assert_a_cancellation_is_copied_in_time(&modem(5470, 20_000.0, 0.01), &POWER_CUT);
+}
+
+#[test]
+#[should_panic(expected = "the cancellation is on one disk")]
+fn a_cancellation_gets_its_second_copy_in_time_on_a_modem_whose_frames_come_late() {
+    assert_a_cancellation_is_copied_in_time(&Radio { jitter_ms: 20_000.0, ..modem(5470, 20_000.0, 1.0) }, &[]);
+}

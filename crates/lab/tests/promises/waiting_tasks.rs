@@ -26,9 +26,13 @@ fn send_file(mesh: &mut Harness, lifetime_s: f64) -> MessageId {
 }
 
 fn send_after(mesh: &mut Harness, file: MessageId) -> MessageId {
+    send_body_after(mesh, file, b"install".into())
+}
+
+fn send_body_after(mesh: &mut Harness, file: MessageId, body: Vec<u8>) -> MessageId {
     let after = [(NodeId(2), AwaitedFile { id: file, has_ended: false })].into();
     let group = Group { after, ..Group::new([NodeId(2)], Class::Task, Duration::from_secs_f64(DAY_S)) };
-    match mesh.call(1, Request::SubmitGroup { group, body: b"install".into() }) {
+    match mesh.call(1, Request::SubmitGroup { group, body }) {
         Reply::Submitted(results) => results[0].clone().unwrap().id,
         other => panic!("{other:?}"),
     }
@@ -221,6 +225,42 @@ fn the_tasks_behind_it_leave_room_for_its_file() {
         ids.extend((0..count).map(|_| mesh.send(1, 2, Class::Task, &vec![7; bytes], DAY_S).unwrap()));
         mesh.meet(1, 2, 90.0);
         assert!(mesh.delivered(2) == ids, "{count}: {} came", mesh.delivered(2).len());
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "a task of 65000 bytes shuts out its file")]
+fn so_does_a_long_task_itself() {
+    for bytes in [100, 65_000] {
+        let mut workload = Harness::workload(&[Post, Sensor]);
+        workload.nodes[1].storage_bytes = 600_000;
+        let mut mesh = Harness::of(workload, Default::default());
+        let file = mesh.send(1, 2, Class::Bulk, &vec![7; 320_000], DAY_S).unwrap();
+        let ids = [file, send_body_after(&mut mesh, file, vec![7; bytes])];
+        mesh.meet(1, 2, 300.0);
+        assert!(mesh.delivered(2) == ids, "a task of {bytes} bytes shuts out its file");
+    }
+}
+
+/// An open bug. Node 3 has the copy of the waiting task, and node 4 those of the later ones.
+#[test]
+#[should_panic(expected = "6 later tasks shut out the file")]
+fn so_do_later_tasks_that_arrive_before_it() {
+    for (count, bytes) in [(1, 100), (6, 60_000)] {
+        let mut workload = Harness::workload(&[Post, Sensor, Sensor, Sensor]);
+        (workload.nodes[1].storage_bytes, workload.nodes[2].storage_bytes) = (1 << 20, 128_000);
+        let mut mesh = Harness::of(workload, Default::default());
+        let file = mesh.send(1, 2, Class::Bulk, &vec![7; 580_000], DAY_S).unwrap();
+        let mut ids = vec![file, send_after(&mut mesh, file)];
+        mesh.connect(1, 3);
+        mesh.run_for(30.0);
+        ids.extend((0..count).map(|_| mesh.send(1, 2, Class::Task, &vec![7; bytes], DAY_S).unwrap()));
+        mesh.meet(1, 4, 20.0);
+        mesh.meet(2, 4, 20.0);
+        assert!(!mesh.holds(2, ids[1]));
+        mesh.meet(1, 2, 300.0);
+        assert!(mesh.delivered(2) == ids, "{count} later tasks shut out the file");
     }
 }
 
