@@ -1133,3 +1133,9 @@ The reader compared the old and new checks, and planted no fault. The first thre
 | `tasks_that_are_retried_in_any_order…` | **Looser** in the one of its four ways that has power cuts. There, any order but the first no longer had to run all three tasks. |
 | The audit's excuse for `overtaken` | **Looser** in that it took the issuer's word. The old excuse needed a lost disk and a later task that had run, and the new one would have passed a refusal with no newer task. Stricter in that it excused no accepted retry. |
 | The search's check of cancellations' second copies | It replaces nothing, so it is **stricter than 0.7.0**. It has since become **looser** twice. b74c4716 skips every case that has a modem, even in the range from 12100000000, which does time messages' copies on modems. And where keys change, 125f8268 starts the 30 s for every source only once all keys are known. It also takes a cancellation that has left every disk for one that has arrived. Two tests in `modem_waits` now show the lateness on modems, and are expected to fail. |
+
+### Further second readings, by a model that wrote neither change
+
+| check | verdict |
+| --- | --- |
+| The firmware test's longer wait for receipts | **Looser,** and changed after it had failed. The wait is the documented time for which a post may hold a receipt, and the messages keep their limit. Nothing now demands that a leaf with a small store gets its receipts at once. |
