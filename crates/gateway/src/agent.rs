@@ -15,7 +15,6 @@ mod exports;
 mod handover;
 mod inherited;
 mod labels;
-mod lines;
 mod offers;
 mod pace;
 mod parts;
@@ -42,7 +41,6 @@ pub use self::arrivals::Sender;
 use self::cache::Cache;
 use self::custodian::Custodian;
 use self::labels::{describe, identity, is_export, is_marked, kind_of, slot};
-use self::lines::Place;
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 use self::placeholders::{Placeholder, UNKNOWN_AGE};
@@ -107,8 +105,6 @@ pub struct Agent {
     set_aside_ms: HashMap<Ticket, u64>,
     /// How many transfers of each bundle the next node may have taken.
     offers: HashMap<Ticket, u32>,
-    /// What the peer calls each task that was sent with its place in line.
-    sent_as: HashMap<Ticket, Digest>,
     last_reports_due_ms: HashMap<Ticket, u64>,
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
@@ -158,7 +154,6 @@ impl Agent {
             overrunning: HashMap::new(),
             set_aside_ms: HashMap::new(),
             offers: HashMap::new(),
-            sent_as: HashMap::new(),
             last_reports_due_ms: HashMap::new(),
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
@@ -378,11 +373,7 @@ impl Agent {
                 self.queues.release_at(ticket, u64::MAX);
                 continue;
             }
-            let Some((parcel, mut bundle)) = self.load_or_drop(ticket) else { continue };
-            if Place::take_from(&mut bundle).is_some_and(|place| self.has_lost_its_place(&parcel, lane, place)) {
-                self.discard(ticket);
-                continue;
-            }
+            let Some((parcel, bundle)) = self.load_or_drop(ticket) else { continue };
             if self.age(&parcel, self.now()) < bundle.primary.lifetime {
                 return Some((parcel, bundle));
             }
@@ -447,7 +438,6 @@ impl Agent {
     /// Gives the bundle up, unless another gateway may have it, or only its parts are too old.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
         let whole = self.whole_of(ticket);
-        self.give_place_to_the_next(whole);
         let outlives = |slot: Slot| !slot.is_task && slot.expires_ms == u64::MAX;
         if whole != ticket && self.queues.slot(whole).is_some_and(outlives) {
             self.discard_parts(whole);
@@ -486,7 +476,6 @@ impl Agent {
         self.unqueue(ticket);
         self.spool.remove(ticket);
         self.offers.remove(&ticket);
-        self.sent_as.remove(&ticket);
         name.and_then(|name| self.placeholders.remove(&name));
         self.last_reports_due_ms.remove(&ticket);
         self.with_the_node.remove(&ticket);

@@ -20,13 +20,11 @@ pub struct Taken {
     pub(super) at_ms: u64,
     /// Its sender keeps custody, or is content with one disk.
     pub(super) may_rest_here: bool,
-    /// Its sender is a gateway that has more tasks in its line.
-    pub(super) has_a_place: bool,
 }
 
 impl Agent {
     /// Whether to acknowledge a bundle that is on disk, or to refuse it for now. `None` until that is known.
-    pub fn may_acknowledge(&self, Taken { name, at_ms, may_rest_here, .. }: Taken) -> Option<bool> {
+    pub fn may_acknowledge(&self, Taken { name, at_ms, may_rest_here }: Taken) -> Option<bool> {
         let Some((ticket, lane)) = name.and_then(|name| self.waits_to_be_passed_on(&name, may_rest_here)) else {
             // The spool remembers what it has passed on, and forgets what has ended or was damaged. Of a bundle that
             // lacks fragments it knows nothing yet.

@@ -52,12 +52,11 @@ impl Agent {
         let bundle =
             Bundle::decode(bytes).inspect_err(|cause| tracing::warn!("refused a malformed bundle: {cause}"))?;
         let may_rest_here = self.trusts_one_disk(sender) || self.claim_on(sender, &bundle)?.is_some();
-        let has_a_place = self.place_from(sender, &bundle).is_some();
         let name = match self.receive_decoded(sender, bundle)? {
             Arrival::Part { whole, .. } if !may_rest_here => Some(whole),
             arrival => arrival.whole_bundle(),
         };
-        Ok(Taken { name, at_ms: self.clock_ms, may_rest_here, has_a_place })
+        Ok(Taken { name, at_ms: self.clock_ms, may_rest_here })
     }
 
     /// Returns whether there was room, or `None` if the message's `body` is not a bundle.
@@ -184,7 +183,6 @@ impl Agent {
         let is_task = class_of(&self.routes, origin, &bundle) == Some(Class::Task);
         let is_part = bundle.primary.flags.is_fragment && needs_whole;
         let peers_task = (is_task && self.peer(sender).is_some()).then(|| bundle.clone());
-        peers_task.iter().try_for_each(|task| self.check_place(sender, task))?;
         // Only a date could say whether it lay in the socket, and that may be wrong. Its sender will offer it again.
         let outcome = if !can_report || (peers_task.is_some() && self.recent_pause().is_some()) {
             Err(Rejection::Full)
@@ -237,10 +235,8 @@ impl Agent {
         let is_dispensable =
             |block: &Block| is_unknown(block) && block.flags.delete_block_on_failure && !block.is_protected();
         let mark = Mark::of(&bundle).filter(|_| is_marked(self.origin(sender), &bundle));
-        let place = self.place_from(sender, &bundle);
         bundle.extensions.retain(|block| block.kind != CUSTODY_BLOCK && !is_dispensable(block));
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
-        place.into_iter().for_each(|place| place.put_on(&mut bundle));
         // A peer can keep what is refused now. Another gateway cannot, so its bundle waits here.
         let next = hop.and_then(|hop| self.next_peer(hop));
         if let (Sender::Peer(_), Some(next), true) = (sender, next, bundle.has_security_blocks()) {

@@ -56,7 +56,7 @@ pub(super) fn mark_as_task(bundle: &mut Bundle) {
 }
 
 /// A gateway that does not know the block drops it.
-pub(super) fn put_private(bundle: &mut Bundle, kind: Type, data: Vec<u8>) {
+fn put_private(bundle: &mut Bundle, kind: Type, data: Vec<u8>) {
     bundle.set_data(kind, data);
     let ours = bundle.extensions.iter_mut().filter(|block| block.kind == kind);
     ours.for_each(|block| block.flags.delete_block_on_failure = true);

@@ -10,8 +10,6 @@ use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex};
 use crate::spool::{Lane, Moment, Parcel, Ticket};
 
-/// How long a task waits that cannot follow one which the peer only keeps.
-const TURN_AWAITED_MS: u64 = 1_000;
 /// More than an export has beside its payload, with every kind of protection.
 const EXPORT_HEADER_BYTES: usize = 1_000;
 
@@ -48,8 +46,6 @@ pub enum Transferred {
         len: usize,
     },
     RefusedForNow,
-    /// The same, but the peer keeps it in line, and so can take the next task.
-    KeptInLine,
     /// The peer's settings, or the gateway's, would have to change.
     NotAcceptable,
 }
@@ -58,7 +54,6 @@ impl Agent {
     /// The peer may have come back with new settings.
     pub fn handle_new_session(&mut self, peer: PeerIndex) {
         self.sessions[peer] += 1;
-        self.queues.forget_kept(Lane::Peer(peer));
         self.queues.retry(Lane::Peer(peer));
     }
 
@@ -93,10 +88,6 @@ impl Agent {
                 self.delete(parcel.ticket, &cause);
                 continue;
             }
-            if !self.name_place(peer, parcel.ticket, &mut bundle, limit_bytes.saturating_sub(EXPORT_HEADER_BYTES)) {
-                self.queues.release_at(parcel.ticket, self.clock_ms + TURN_AWAITED_MS);
-                continue;
-            }
             match self.prepare(peer, &parcel, bundle, may_be_cut, limit_bytes) {
                 Ok(outgoing) => return outgoing.inspect(|_| self.note_offer(self.whole_of(parcel.ticket))),
                 Err(why) => self.set_aside(parcel.ticket, why),
@@ -109,7 +100,6 @@ impl Agent {
         if how == Transferred::NotAcceptable {
             self.handle_refused_offer(self.whole_of(ticket));
         }
-        self.queues.set_kept(ticket, how == Transferred::KeptInLine && self.sent_as.contains_key(&ticket));
         match how {
             Transferred::Acknowledged => match self.finish_part(ticket) {
                 // Only a signal or the end of its lifetime releases custody, and with it a task's place in line.
@@ -128,7 +118,7 @@ impl Agent {
                 self.paces[peer].shorten(len, self.clock_ms);
                 self.queues.release(ticket);
             }
-            Transferred::RefusedForNow | Transferred::KeptInLine => self.handle_refused_for_now(peer, ticket),
+            Transferred::RefusedForNow => self.handle_refused_for_now(peer, ticket),
             Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),
         }
     }

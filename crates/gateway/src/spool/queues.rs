@@ -1,6 +1,6 @@
 //! When each spooled bundle goes next. After a start, everything is ready.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Bound;
 
 use embermesh_bundle::{Class, NodeId};
@@ -30,7 +30,7 @@ pub struct Slot {
     pub is_task: bool,
     /// This gateway made it of a mesh message.
     pub is_export: bool,
-    /// Of the bundles in one line, only the oldest can be taken, and those right behind one that the peer keeps.
+    /// Of the bundles in one line, only the oldest can be taken.
     pub line: Option<Digest>,
 }
 
@@ -55,7 +55,6 @@ pub struct Queues {
     /// Until then, a lane gives out only bundles that have not been put back.
     resting_until_ms: HashMap<Lane, u64>,
     refusals: HashMap<Ticket, u32>,
-    kept: HashSet<Ticket>,
 }
 
 impl Queues {
@@ -136,34 +135,9 @@ impl Queues {
 
     /// Lets the next in its line go.
     pub fn leave_line(&mut self, ticket: Ticket) {
-        let next = self.behind(ticket).next();
         let Some(line) = self.slots.get_mut(&ticket).and_then(|(slot, _)| slot.line.take()) else { return };
         self.lines.remove(&(line, ticket));
-        self.review(next);
-    }
-
-    /// The bundle right before this one in its line.
-    pub fn before(&self, ticket: Ticket) -> Option<Ticket> {
-        let line = self.slot(ticket)?.line?;
-        self.lines.range((line, Ticket(0))..(line, ticket)).next_back().map(|&(_, before)| before)
-    }
-
-    /// Says whether the peer keeps the bundle in a line of its own, so that the next may follow it.
-    pub fn set_kept(&mut self, ticket: Ticket, is_kept: bool) {
-        let has_changed = if is_kept { self.kept.insert(ticket) } else { self.kept.remove(&ticket) };
-        if has_changed {
-            let next = self.behind(ticket).next();
-            self.review(next);
-        }
-    }
-
-    pub fn forget_kept(&mut self, lane: Lane) {
-        let kept = self.kept.iter().copied().filter(|&ticket| self.slot(ticket).is_some_and(|it| it.lane == lane));
-        kept.collect::<Vec<_>>().into_iter().for_each(|ticket| self.set_kept(ticket, false));
-    }
-
-    /// What is before `next` in its line has changed.
-    fn review(&mut self, next: Option<Ticket>) {
+        let next = self.in_line(line, Ticket(0)).next();
         if let Some(next) = next.filter(|next| matches!(self.slots[next], (_, Stage::Ready))) {
             self.release(next);
         }
@@ -182,7 +156,6 @@ impl Queues {
         self.set_stage(ticket, Stage::Busy);
         self.leave_line(ticket);
         self.slots.remove(&ticket);
-        self.kept.remove(&ticket);
         self.refusals.remove(&ticket);
     }
 
@@ -231,7 +204,8 @@ impl Queues {
     }
 
     fn set_stage(&mut self, ticket: Ticket, new: Stage) {
-        let may_go = self.before(ticket).is_none_or(|before| self.kept.contains(&before));
+        let line = self.slot(ticket).and_then(|slot| slot.line);
+        let is_first = line.is_none_or(|line| self.in_line(line, Ticket(0)).next() == Some(ticket));
         let Some((slot, stage)) = self.slots.get_mut(&ticket) else { return };
         let (place, end) = ((slot.lane, slot.rank, ticket), (slot.expires_ms, ticket));
         match std::mem::replace(stage, new) {
@@ -240,7 +214,7 @@ impl Queues {
             Stage::Busy => self.expiring.insert(end),
         };
         match new {
-            Stage::Ready => may_go && self.ready.insert(place),
+            Stage::Ready => is_first && self.ready.insert(place),
             Stage::Waiting { until_ms } => self.waiting.insert((until_ms, ticket)),
             Stage::Busy => self.expiring.remove(&end),
         };

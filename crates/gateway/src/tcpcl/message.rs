@@ -21,8 +21,6 @@ pub mod refusal {
     pub const NOT_ACCEPTABLE: u8 = 4;
     pub const EXTENSION_FAILURE: u8 = 5;
     pub const SESSION_ENDING: u8 = 6;
-    /// RFC 9174 leaves it for private use. Only a gateway that has named a task's place in line is told it.
-    pub const KEPT_IN_LINE: u8 = 0xf0;
 }
 
 /// Reasons to end a session.

@@ -5,7 +5,6 @@ mod custody;
 mod exports;
 mod forwarding;
 mod keeping;
-mod lines;
 mod parsers;
 mod reboots;
 mod refusals;

@@ -87,10 +87,10 @@ impl Session<'_> {
                 (self.window(|it| it.end(transfer)), Transferred::Acknowledged)
             }
             Message::Refuse { transfer, reason } => {
-                let how = match reason {
-                    refusal::NOT_ACCEPTABLE => Transferred::NotAcceptable,
-                    refusal::KEPT_IN_LINE => Transferred::KeptInLine,
-                    _ => Transferred::RefusedForNow,
+                let how = if reason == refusal::NOT_ACCEPTABLE {
+                    Transferred::NotAcceptable
+                } else {
+                    Transferred::RefusedForNow
                 };
                 (self.window(|it| it.end(transfer)), how)
             }

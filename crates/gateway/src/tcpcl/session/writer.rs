@@ -60,11 +60,7 @@ impl Session<'_> {
         let is_accepted = taken.map_or(Some(true), |taken| self.gateway.with(|agent| agent.may_acknowledge(taken)))?;
         Some(match answer.take()?.message {
             Message::Ack { transfer, .. } if !is_accepted => {
-                let is_kept = taken.is_some_and(|taken| self.gateway.with(|agent| agent.keeps_in_line(taken)));
-                Message::Refuse {
-                    reason: if is_kept { refusal::KEPT_IN_LINE } else { refusal::NO_RESOURCES },
-                    transfer,
-                }
+                Message::Refuse { reason: refusal::NO_RESOURCES, transfer }
             }
             message => message,
         })
