@@ -1134,8 +1134,10 @@ The reader compared the old and new checks, and planted no fault. The first thre
 | The audit's excuse for `overtaken` | **Looser** in that it took the issuer's word. The old excuse needed a lost disk and a later task that had run, and the new one would have passed a refusal with no newer task. Stricter in that it excused no accepted retry. |
 | The search's check of cancellations' second copies | It replaces nothing, so it is **stricter than 0.7.0**. It has since become **looser** twice. b74c4716 skips every case that has a modem, even in the range from 12100000000, which does time messages' copies on modems. And where keys change, 125f8268 starts the 30 s for every source only once all keys are known. It also takes a cancellation that has left every disk for one that has arrived. Two tests in `modem_waits` now show the lateness on modems, and are expected to fail. |
 
-### Further second readings, by a model that wrote neither change
+### Further second readings, by models that did not write the changes
 
 | check | verdict |
 | --- | --- |
 | The firmware test's longer wait for receipts | **Looser,** and changed after it had failed. The wait is the documented time for which a post may hold a receipt, and the messages keep their limit. Nothing now demands that a leaf with a small store gets its receipts at once. |
+| The tests in the daemon's `audience.rs` | As strict. The old assertions stand, and the cap of 256 now binds only strangers. Nothing there tests the total cap. |
+| Seed 5000000349 is listed. | **Looser** at its own timing, which passed on 0.7.0. It fails at 18 of 60 timings, against 21 on 0.7.0, with the same five symptoms. |

@@ -242,10 +242,11 @@ impl Planner<'_> {
             && common.keyring.other_posts().into_iter().any(|post| common.router.route(post).is_none())
     }
 
-    /// A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.
+    /// A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share, but
+    /// nothing urgent is.
     fn await_mirror(&mut self, id: FlowId, peer: NodeId) {
         let neighbour = self.common.neighbours.get_mut(&peer).expect("a mirror is chosen among the neighbours");
-        if neighbour.contenders == 0 && neighbour.mirror_asked_at.is_none() {
+        if (neighbour.contenders == 0 || id.class.is_urgent()) && neighbour.mirror_asked_at.is_none() {
             neighbour.mirror_asked_at = Some(self.common.clock.now());
             self.common.dirty.insert(id);
         }
