@@ -14,7 +14,7 @@ from statistics import mean
 
 import pytest
 from listing import BINARY, ROOT, allowed, at_timings, listed, seed_at_timings
-from playing import FINDS, BugShows, build, play, play_script
+from playing import FINDS, BugShows, play, play_script
 
 TIMINGS = 20
 # Seeds that did better before modems took turns in rounds, with enough timings to show that.
@@ -107,15 +107,6 @@ def test_the_audit_is_prompt_on_modems(options, tmp_path):
     done = play(*audit, *options.split(), PYTHONPATH=str(ROOT))
     if done.returncode in ON_MODEMS:
         raise BugShows(ON_MODEMS[done.returncode])
-    assert done.returncode == 0, done.stdout + done.stderr
-
-
-def test_the_audit_of_an_upgrade_from_the_last_release_settles_every_warning(tmp_path):
-    """Every other promise must hold."""
-    options = "--seed=3", f"--upgrade-from={build('c1793a84')}"
-    done = play(sys.executable, "-m", "audit", "local", BINARY, tmp_path / "out", *options, PYTHONPATH=str(ROOT))
-    if done.returncode == 4 and re.findall(r"(\w.*): \d+ \([A-Z]+\)", done.stdout) == ["no word from the posts"]:
-        raise BugShows("a message for any post stays overdue at a restored source")
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -24,7 +24,10 @@ impl Clerk<'_> {
         let unread = if alive.is_empty() { Ranges::default() } else { self.unacknowledged_in(id).intersection(alive) };
         let open = self.open_doubts(id);
         let ledger = self.ledger_mut(id);
-        let mut tally = ledger.tally.about(pieces);
+        // Whoever asks about what it has known may be an old disk, for which the floor would end its other messages unreported.
+        let known = ledger.tally.known_to_source();
+        let is_behind = !known.intersection(pieces).is_empty();
+        let mut tally = ledger.tally.about(&if is_behind { pieces.union(&known) } else { pieces.clone() });
         ledger.untold.subtract(pieces);
         // An answer calls a message in doubt only once it has been skipped for good, since its keepers then let go.
         ledger.untold.add(&tally.in_doubt.extract(&open));

@@ -68,3 +68,15 @@ fn a_step_that_finds_no_room_changes_nothing_and_succeeds_later() {
     device.read_all();
     assert_eq!(device.seen, [Skipped(START, 0)]);
 }
+
+/// Its floor would otherwise end the second at a source on an old disk, with no report.
+#[test]
+fn an_answer_about_what_a_source_has_known_names_the_other_outcomes_below_the_floor() {
+    let (mut device, id) = (Device::new(), flow(Reading, START));
+    (0..2).for_each(|seq| device.receive_reading(START, seq, 0));
+    device.read_all();
+    device.call(|inbox| inbox.hear_floor(id, 2, &Ranges::default())).unwrap();
+    assert!(device.close(id, span(0, 0)).is_ok());
+    let Some(Control::Outcomes(answer)) = device.sent().last() else { panic!() };
+    assert_eq!((answer.0.tally.floor, answer.0.tally.delivered.count()), (2, 2));
+}
